@@ -11,7 +11,7 @@ func Batches(requests []api.Request) [][]api.Request {
 	var batches [][]api.Request
 	start, size := 0, 0
 	for i, r := range requests {
-		n := SpecSize(r.Spec) + MaxID + MaxName + 128
+		n := SpecSize(r.Spec) + len(r.Spec.CheckpointAfter) + MaxID + MaxName + 128
 		if i > start && (i-start == MaxBatch || size+n > MaxMessage/2) {
 			batches, start, size = append(batches, requests[start:i]), i, 0
 		}

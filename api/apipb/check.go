@@ -180,7 +180,7 @@ func specSize(s *container.Spec) (largest string, size int) {
 	add("files", files)
 	add("stdin", len(s.Stdin))
 	add("outputs", list(s.Outputs))
-	add("checkpoint", len(s.Checkpoint)+len(s.CheckpointKey)+len(s.CheckpointAfter))
+	add("checkpoint", len(s.Checkpoint)+len(s.CheckpointKey)) // Not CheckpointAfter: a spec that was allowed once must be allowed to resume.
 	if s.Login != nil {
 		add("login", len(s.Login.User)+len(s.Login.Password))
 	}

@@ -5,7 +5,6 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -26,23 +25,16 @@ const (
 	tarBlock = 512
 	// maxEntries is more than scratch space has files. It bounds the pieces of files with holes.
 	maxEntries = 250_000
-	// linkKey gives the first name of a file that is spelled out again, and holesKey marks one whose holes are. Release 0.2.0
-	// ignores both, and unpacks plain files.
+	// Release 0.3.0 spelled out second names and holes where they fitted, and marked such entries with these. Only unpack knows them.
 	linkKey, holesKey = "SUBLET.link", "SUBLET.holes"
 	holeSize          = 4096
-	// offsetKey marks a piece of a file with holes, which package tar can't write as one entry. An empty piece comes first
-	// and last. Release 0.2.0 fails on the second, and so takes no piece for the whole.
+	// offsetKey marks a piece of a file with holes, which package tar can't write as one entry. An empty piece comes first and last.
 	offsetKey = "SUBLET.offset"
-	// topKey, on the first entry, has the mode of the folder itself. Release 0.2.0 would fail on an entry for that.
+	// topKey, on the first entry, has the mode of the folder itself.
 	topKey = "SUBLET.top"
-	// idKey, on the first entry, is random, so that no two archives with files in them begin alike.
-	idKey = "SUBLET.id"
 	// folderBits are those of a folder's mode that are kept. A file keeps only its permissions.
 	folderBits = fs.ModePerm | fs.ModeSetgid | fs.ModeSticky
 )
-
-// hardLinksFollow comes before the first hard link. Release 0.2.0 would unpack one as an empty file, and fails on this.
-var hardLinksFollow = &tar.Header{Name: ".", Typeflag: tar.TypeDir, Mode: 0o755, Format: tar.FormatPAX}
 
 // counter is a writer that keeps only the length.
 type counter int64
@@ -60,28 +52,16 @@ type listing struct {
 	left    int64             // Of the limit on the files' contents.
 	named   map[uint64]string // The first name of each inode that has several.
 	top     fs.FileInfo
-	linked  bool
-	compact bool // Holes and second names are left out.
 }
 
 // listFolder lists files, folders and links, and leaves out sockets and pipes. As in scratch space, neither holes nor
-// second names count toward the limit. But while they fit they are spelled out, so that a node of 0.2.0 can start from any
-// checkpoint that it could have saved.
+// second names count toward the limit. It does not use package fs, which refuses names that are not UTF-8.
 func listFolder(root *os.Root, limit grant.Bytes) (*listing, error) {
-	l, err := list(root, limit, false)
-	if errors.Is(err, ErrTooLarge) {
-		return list(root, limit, true)
-	}
-	return l, err
-}
-
-// list does not use package fs, which refuses names that are not UTF-8.
-func list(root *os.Root, limit grant.Bytes, compact bool) (*listing, error) {
 	top, err := root.Stat(".")
 	if err != nil {
 		return nil, err
 	}
-	l := &listing{root: root, top: top, size: 2 * tarBlock, left: int64(limit), named: map[uint64]string{}, compact: compact}
+	l := &listing{root: root, top: top, size: 2 * tarBlock, left: int64(limit), named: map[uint64]string{}}
 	for dirs := []string{"."}; len(dirs) > 0; dirs = dirs[1:] {
 		dir, err := root.Open(dirs[0])
 		if err != nil {
@@ -123,7 +103,7 @@ func modeOf(info fs.FileInfo) int64 {
 
 func (l *listing) add(h *tar.Header) error {
 	if len(l.headers) == 0 {
-		records := map[string]string{idKey: rand.Text(), topKey: strconv.FormatInt(modeOf(l.top), 8)}
+		records := map[string]string{topKey: strconv.FormatInt(modeOf(l.top), 8)}
 		maps.Copy(records, h.PAXRecords)
 		h.PAXRecords = records
 	}
@@ -134,27 +114,20 @@ func (l *listing) add(h *tar.Header) error {
 	return tar.NewWriter(&l.size).WriteHeader(h)
 }
 
-func (l *listing) addFile(h tar.Header, info fs.FileInfo) (err error) {
+func (l *listing) addFile(h tar.Header, info fs.FileInfo) error {
 	stat := info.Sys().(*syscall.Stat_t)
-	if first, again := l.named[stat.Ino]; again && !l.compact {
-		h.Typeflag, h.Size, h.PAXRecords = tar.TypeReg, info.Size(), map[string]string{linkKey: first}
+	if first, again := l.named[stat.Ino]; again {
+		h.Typeflag, h.Linkname = tar.TypeLink, first
 		return l.add(&h)
-	} else if again {
-		if h.Typeflag, h.Linkname = tar.TypeLink, first; !l.linked {
-			l.linked, err = true, l.add(hardLinksFollow)
-		}
-		return cmp.Or(err, l.add(&h))
-	} else if stat.Nlink > 1 {
+	}
+	if stat.Nlink > 1 {
 		l.named[stat.Ino] = h.Name
 	}
-	if h.Typeflag, h.Size = tar.TypeReg, info.Size(); stat.Blocks*512 >= h.Size {
+	h.Typeflag, h.Size = tar.TypeReg, info.Size()
+	if stat.Blocks*512 >= h.Size {
 		return l.add(&h)
 	}
-	if l.compact {
-		return l.addPieces(h)
-	}
-	h.PAXRecords = map[string]string{holesKey: "1"}
-	return l.add(&h)
+	return l.addPieces(h)
 }
 
 func (l *listing) addPieces(whole tar.Header) error {
@@ -223,7 +196,7 @@ func unpack(root *os.Root, from io.Reader, uid, gid int) error {
 			folders = append(folders, &tar.Header{Name: ".", Mode: mode})
 		}
 		switch mode := fs.FileMode(h.Mode).Perm(); {
-		case h.Name == hardLinksFollow.Name:
+		case h.Name == ".": // Release 0.3.0 put one before the first hard link.
 		case h.Typeflag == tar.TypeDir:
 			folders, err = append(folders, h), root.Mkdir(h.Name, 0o700)
 		case h.Typeflag == tar.TypeSymlink:

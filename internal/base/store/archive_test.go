@@ -1,12 +1,8 @@
 package store
 
 import (
-	"archive/tar"
 	"bytes"
-	"errors"
-	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -16,24 +12,7 @@ import (
 	"sublet.example/sublet/grant"
 )
 
-// unpackAs020 returns the files that release 0.2.0 makes of an archive with no folders or symbolic links.
-func unpackAs020(t *testing.T, archive []byte) map[string]string {
-	files := map[string]string{}
-	for r := tar.NewReader(bytes.NewReader(archive)); ; {
-		h, err := r.Next()
-		if errors.Is(err, io.EOF) {
-			return files
-		}
-		content, cut := io.ReadAll(r)
-		check(t, err, cut)
-		if _, again := files[h.Name]; again || h.Name == "." {
-			t.Fatalf("it would fail on %s, which exists", h.Name)
-		}
-		files[h.Name] = string(content)
-	}
-}
-
-func TestEitherReleaseStartsFromACheckpointWithHolesAndHardLinks(t *testing.T) {
+func TestHolesAndHardLinksComeBackAndAreNotStored(t *testing.T) {
 	dir, again := t.TempDir(), t.TempDir()
 	want := make([]byte, 1<<20+5)
 	f, err := os.Create(filepath.Join(dir, "db"))
@@ -47,11 +26,8 @@ func TestEitherReleaseStartsFromACheckpointWithHolesAndHardLinks(t *testing.T) {
 	listed, err := listFolder(from, 4*grant.MiB)
 	check(t, err)
 	var archive bytes.Buffer
-	if check(t, listed.pack(&archive)); archive.Len() != int(listed.size) {
+	if check(t, listed.pack(&archive)); archive.Len() != int(listed.size) || archive.Len() > len(want)/4 {
 		t.Errorf("it has %d bytes, and was listed with %d", archive.Len(), listed.size)
-	}
-	if !maps.Equal(unpackAs020(t, archive.Bytes()), map[string]string{"db": string(want), "latest": string(want)}) {
-		t.Error("0.2.0 gets other bytes")
 	}
 
 	to, err := os.OpenRoot(again)
@@ -69,12 +45,13 @@ func TestEitherReleaseStartsFromACheckpointWithHolesAndHardLinks(t *testing.T) {
 
 func TestFoldersComeBackWithTheirModesAndTimes(t *testing.T) {
 	s, then := New(new(memory)), time.Unix(1e9, 0)
-	dir, _ := resume(t, s, "first")
+	first := begin(t, s, "first")
+	dir := first.dir
 	shared := filepath.Join(dir, "shared")
 	check(t, os.Mkdir(shared, 0o700), os.WriteFile(filepath.Join(shared, "f"), nil, 0o600))
 	check(t, os.Chmod(shared, 0o777|fs.ModeSticky), os.Chtimes(shared, then, then), os.Chmod(dir, 0o710))
-	check(t, s.SaveCheckpoint(t.Context(), Attempt{"task", "first"}, dir, grant.MiB, nil))
-	dir, _ = resume(t, s, "second")
+	check(t, first.save(t, s))
+	dir = begin(t, s, "second").dir
 	top, err := os.Stat(dir)
 	inner, problem := os.Stat(filepath.Join(dir, "shared"))
 	if check(t, err, problem); top.Mode() != fs.ModeDir|0o710 || inner.Mode() != fs.ModeDir|fs.ModeSticky|0o777 || !inner.ModTime().Equal(then) {

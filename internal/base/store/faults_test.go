@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/mono"
 )
@@ -47,31 +45,38 @@ func (to routed) Delete(ctx context.Context, name string) error {
 	return b.Delete(ctx, name)
 }
 
+func (to routed) List(ctx context.Context, dir string) ([]string, error) {
+	b, err := to(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	return b.List(ctx, dir)
+}
+
 func TestOneCallWithNoAnswerCostsNoCheckpoint(t *testing.T) {
-	first := Attempt{"task", "first"}
 	for lost := range int64(12) {
 		synctest.Test(t, func(t *testing.T) {
 			m := new(memory)
-			dir, _ := resume(t, New(m), first.ID)
+			first := begin(t, New(m), "first")
 			var calls atomic.Int64
 			saver := New(routed(func(ctx context.Context, name string) (Bucket, error) {
 				if calls.Add(1) == lost+1 {
 					_ = mono.Sleep(ctx, Silence)
 					return nil, ErrSilent
 				}
-				if name == first.archive() {
-					return m, mono.Sleep(ctx, 3*busySilence+time.Millisecond)
+				if name == first.object(kindArchive) {
+					return m, mono.Sleep(ctx, 3*giveUpAfter+time.Millisecond)
 				}
 				return m, nil
 			}))
 			saved := make(chan struct{})
 			go func() {
 				defer close(saved)
-				if saver.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil) != nil {
-					_ = saver.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil) // The next attempt shows what became of it.
+				if first.save(t, saver) != nil {
+					_ = first.save(t, saver) // The next attempt shows what became of it.
 				}
 			}()
-			if _, step := resume(t, New(m), "second"); step != "first" {
+			if step := begin(t, New(m), "second").found; step != "first" {
 				t.Errorf("with call %d lost, the next attempt found %q", lost, step)
 			}
 			<-saved
@@ -79,92 +84,75 @@ func TestOneCallWithNoAnswerCostsNoCheckpoint(t *testing.T) {
 	}
 }
 
-func TestAMountThatGoesDuringARestoreIsNotTakenForNoCheckpoint(t *testing.T) {
-	first, second := Attempt{"task", "first"}, Attempt{"task", "second"}
-	for goes := range 7 {
+func TestAMountThatGoesIsTakenNeitherForNoCheckpointNorForASave(t *testing.T) {
+	const calls = 14 // More than a restore and a save make.
+	for goes := range calls {
 		m, mountPoint := new(memory), new(memory)
 		s := New(m)
-		dir, _ := resume(t, s, first.ID)
+		check(t, begin(t, s, "first").save(t, s))
 		id, err := s.ID(t.Context())
-		check(t, err, s.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil))
-		calls := 0
+		check(t, err)
+		made := 0
 		node := New(routed(func(context.Context, string) (Bucket, error) {
-			if calls++; calls > goes {
+			if made++; made > goes {
 				return mountPoint, nil
 			}
 			return m, nil
 		}))
 		node.Expect(link.StoreSeen{ID: id})
-		dir = t.TempDir()
-		if _, err := node.RestoreCheckpoint(t.Context(), second, dir, os.Getuid(), os.Getgid()); err != nil {
-			continue
+		second, err := tryToBegin(t, node, "second", "", new(atomic.Bool))
+		if err == nil {
+			if err := s.stillPending(t.Context(), second.Attempt); err != nil || second.found != "first" {
+				t.Errorf("the mount went after %d calls, and the attempt began at %q (%v)", goes, second.found, err)
+			}
+			err = second.save(t, node)
 		}
-		if step, _ := os.ReadFile(filepath.Join(dir, "step")); string(step) != "first" || s.holds(t.Context(), second) != nil {
-			t.Errorf("the mount went after %d calls, and the attempt began at %q (%v)", goes, step, s.holds(t.Context(), second))
+		if _, saved := m.objects.Load(second.object(kindArchive)); err == nil && !saved || errors.Is(err, ErrSuperseded) || err != nil && goes == calls-1 {
+			t.Errorf("the mount went after %d calls, which gave %v", goes, err)
 		}
 	}
 }
 
-func TestOneSlowCallDoesNotCostTheNextAttemptItsMark(t *testing.T) {
-	first, second := Attempt{"task", "first"}, Attempt{"task", "second"}
+func TestOneSlowCallDoesNotCostTheNextAttemptItsSave(t *testing.T) {
 	for slow := range int64(8) {
 		synctest.Test(t, func(t *testing.T) {
 			m := new(memory)
-			dir, _ := resume(t, New(m), first.ID)
+			first := begin(t, New(m), "first")
 			var calls atomic.Int64
 			saver := New(routed(func(ctx context.Context, _ string) (Bucket, error) {
 				if calls.Add(1) == slow+1 {
-					return m, mono.Sleep(ctx, 2*busySilence)
+					return m, mono.Sleep(ctx, 2*giveUpAfter)
 				}
 				return m, nil
 			}))
 			saved := make(chan error)
-			go func() { saved <- saver.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil) }()
+			go func() { saved <- first.save(t, saver) }()
 			next := New(m)
-			resume(t, next, second.ID)
-			if err := errors.Join(<-saved, next.holds(t.Context(), second)); err != nil {
-				t.Errorf("with call %d slow: %v", slow, err)
+			second := begin(t, next, "second")
+			if err := errors.Join(<-saved, next.stillPending(t.Context(), second.Attempt)); err != nil || second.found != "first" {
+				t.Errorf("with call %d slow, it began at %q: %v", slow, second.found, err)
 			}
 		})
 	}
 }
 
-func TestANodeThatThawsInARestoreLeavesALaterAttemptItsMark(t *testing.T) {
-	first, frozen, later := Attempt{"task", "first"}, Attempt{"task", "frozen"}, Attempt{"task", "later"}
-	m := new(memory)
-	s := New(m)
-	dir, _ := resume(t, s, first.ID)
-	check(t, s.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil))
-	slow := New(routed(func(_ context.Context, name string) (Bucket, error) {
-		if name == frozen.archive() {
-			dir, _ = resume(t, s, later.ID)
-		}
-		return m, nil
-	}))
-	if _, err := slow.RestoreCheckpoint(t.Context(), frozen, t.TempDir(), os.Getuid(), os.Getgid()); err == nil {
-		t.Error("the overtaken restore succeeded")
-	}
-	check(t, s.SaveCheckpoint(t.Context(), later, dir, grant.MiB, nil))
-}
-
-func TestNoMarkIsPutBackBesideACheckpointThatALaterAttemptSaved(t *testing.T) {
-	s, first, later := New(new(memory)), Attempt{"task", "first"}, Attempt{"task", "later"}
-	dir, _ := resume(t, s, later.ID)
-	check(t, s.SaveCheckpoint(t.Context(), later, dir, grant.MiB, nil), s.KeepMark(t.Context(), first, "", func() bool { return true }))
-	if s.holds(t.Context(), first) == nil {
-		t.Error("the first attempt may save over it")
-	}
-}
-
 func TestAnArchiveThatCannotBeReadIsNotBlamedOnTheNodesDisk(t *testing.T) {
 	var archive bytes.Buffer
-	check(t, tar.NewWriter(&archive).WriteHeader(&tar.Header{Name: "model", Size: 4 * headSize}))
-	archive.Write(make([]byte, 2*headSize))
-	root, err := os.OpenRoot(t.TempDir())
-	check(t, err)
-	defer root.Close()
-	_, err = unpackFrom(root, io.MultiReader(&archive, iotest.ErrReader(syscall.EIO)), os.Getuid(), os.Getgid())
+	check(t, tar.NewWriter(&archive).WriteHeader(&tar.Header{Name: "model", Size: 32 << 10}))
+	archive.Write(make([]byte, 16<<10))
+	err := unpackInto(Folder{t.TempDir(), os.Getuid(), os.Getgid()}, io.MultiReader(&archive, iotest.ErrReader(syscall.EIO)))
 	if _, own := errors.AsType[OwnDiskError](err); own || !errors.Is(err, syscall.EIO) {
 		t.Errorf("got %#v", err)
+	}
+}
+
+func TestAFolderThatWasReadFromAFailingDiskReplacesNoCheckpoint(t *testing.T) {
+	s, failed := New(new(memory)), errors.New("the disk has failed a write")
+	check(t, begin(t, s, "first").save(t, s))
+	second := begin(t, s, "second")
+	err := s.SaveCheckpoint(t.Context(), second.Attempt, second.dir, 1<<20, func() error { return failed })
+	check(t, s.ReleaseCheckpoint(t.Context(), second.Attempt))
+	if step := begin(t, s, "last").found; step != "first" || !errors.Is(err, failed) {
+		t.Errorf("the save gave %v, and the checkpoint is that of %q", err, step)
 	}
 }

@@ -57,11 +57,19 @@ func (s *Store) verify(ctx context.Context) error {
 	}
 }
 
+// tryWriting uses a name that is nobody's.
+func (s *Store) tryWriting(ctx context.Context) error {
+	return s.putBytes(ctx, "v1/check", []byte("ok\n"))
+}
+
 // Check reports whether this is the cluster's store, and allows every kind of call that a container needs.
 func (s *Store) Check(ctx context.Context) error {
 	const missing = "v1/never-written"
-	if err := s.putBytes(ctx, "v1/check", []byte("ok\n")); err != nil {
+	if err := s.tryWriting(ctx); err != nil {
 		return err
+	}
+	if _, err := s.listSaves(ctx, "never-written"); err != nil {
+		return fmt.Errorf("listing objects, for which S3 needs s3:ListBucket: %w", err)
 	}
 	if _, err := s.getBytes(ctx, missing, 0, 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("reading an object that is not there, for which S3 needs s3:ListBucket: %w", err)

@@ -1,12 +1,11 @@
 // Package store keeps containers' output and checkpoints where they outlive a node. Agents write it, and brokers read it.
 //
-//	v1/id                         Random text, which tells this store from any other.
-//	v1/output/ID/stdout, stderr   As they were written. An empty one is left out.
-//	v1/output/ID/files/N          The spec's named files, by number.
-//	v1/output/ID/index.json       Written last. It names the rest, which counts for nothing without it.
-//	v1/checkpoints/KEY.tar        The newest checkpoint.
-//	v1/checkpoints/KEY.busy       There while an attempt may yet save one. It names that attempt.
-//	v1/checkpoints/KEY.tar.drafts In a folder, the saves that are under way.
+//	v1/id                                 Random text, which tells this store from any other.
+//	v1/output/ID/stdout, stderr           As they were written. An empty one is left out.
+//	v1/output/ID/files/N                  The spec's named files, by number.
+//	v1/output/ID/index.json               Written last. It names the rest, which counts for nothing without it.
+//	v1/checkpoints/KEY.saves/N.ID.KIND    The objects of the attempt ID, whose generation is N. See saves.go.
+//	v1/checkpoints/KEY.tar, .busy, .pulse Those of releases up to 0.3.0. See legacy.go.
 package store
 
 import (
@@ -45,13 +44,15 @@ type Bucket interface {
 	Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 	// Delete is no error for an object that is missing.
 	Delete(ctx context.Context, name string) error
+	// List returns the last parts of the names that are directly beneath dir. It has all that were put before the call.
+	List(ctx context.Context, dir string) ([]string, error)
 }
 
 // Store is the layout above, in a Bucket.
 type Store struct {
 	bucket      Bucket
 	pace        *rate.Limiter
-	busySilence time.Duration
+	giveUpAfter time.Duration
 	expected    *atomic.Pointer[link.StoreSeen] // See Expect.
 	folder      string                          // Empty unless it is one.
 }
@@ -61,7 +62,7 @@ const mostPerSecond = 128 << 20
 
 // New returns the store in a bucket.
 func New(b Bucket) *Store {
-	return &Store{bucket: b, pace: rate.NewLimiter(mostPerSecond, maxChunk), busySilence: busySilence, expected: new(atomic.Pointer[link.StoreSeen])}
+	return &Store{bucket: b, pace: rate.NewLimiter(mostPerSecond, maxChunk), giveUpAfter: giveUpAfter, expected: new(atomic.Pointer[link.StoreSeen])}
 }
 
 // NewMounted is New for a bucket that is a folder, and so reads as empty when its mount has failed.

@@ -8,9 +8,12 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,6 +66,31 @@ func (m *memory) Delete(_ context.Context, name string) error {
 	return nil
 }
 
+func (m *memory) List(_ context.Context, dir string) (names []string, _ error) {
+	if m.unlisted {
+		return nil, fs.ErrPermission
+	}
+	for _, name := range m.names() {
+		if path.Dir(name) == dir {
+			names = append(names, path.Base(name))
+		}
+	}
+	return names, nil
+}
+
+func (m *memory) names() (all []string) {
+	for name := range m.objects.Range {
+		all = append(all, name.(string))
+	}
+	slices.Sort(all)
+	return all
+}
+
+// checkpoints returns the names of all that it has of any checkpoint.
+func (m *memory) checkpoints() []string {
+	return slices.DeleteFunc(m.names(), func(name string) bool { return !strings.HasPrefix(name, checkpointsDir) })
+}
+
 func check(t *testing.T, errs ...error) {
 	t.Helper()
 	if err := errors.Join(errs...); err != nil {
@@ -70,94 +98,82 @@ func check(t *testing.T, errs ...error) {
 	}
 }
 
-// resume starts an attempt, and returns its folder and the step that it found there. It leaves its own id as the step.
-func resume(t *testing.T, s *Store, id container.ID) (dir, step string) {
-	t.Helper()
-	dir = t.TempDir()
-	_, err := s.RestoreCheckpoint(t.Context(), Attempt{"task", id}, dir, os.Getuid(), os.Getgid())
-	found, _ := os.ReadFile(filepath.Join(dir, "step"))
-	check(t, err, os.WriteFile(filepath.Join(dir, "step"), []byte(id), 0o600))
-	return dir, string(found)
+// running is an attempt that has begun, and has left its own id as the step.
+type running struct {
+	Attempt
+	dir    string
+	found  string // The step that it began at.
+	lapsed *atomic.Bool
 }
 
-func TestANodeThatComesBackLeavesALaterAttemptsCheckpointAlone(t *testing.T) {
-	lost := Attempt{"task", "lost"}
-	for _, late := range []string{"save", "beat that stood still", "save that stood still", "discard"} {
-		synctest.Test(t, func(t *testing.T) {
-			m := new(memory)
-			s := New(m)
-			old, _ := resume(t, s, lost.ID)
-			overtake := func() {
-				later := New(m)
-				later.busySilence = busyBeat / 2 // The other node stands still, and so does its mark.
-				dir, _ := resume(t, later, "later")
-				check(t, later.SaveCheckpoint(t.Context(), Attempt{"task", "later"}, dir, grant.MiB, nil))
-			}
-			var err error
-			switch late {
-			case "save":
-				overtake()
-				err = s.SaveCheckpoint(t.Context(), lost, old, grant.MiB, nil)
-			case "discard":
-				overtake()
-				err = s.DiscardCheckpoint(t.Context(), lost)
-			default:
-				m.midway = func(name string) {
-					if (name == lost.archive()) == (late == "save that stood still") {
-						m.midway = nil
-						overtake()
-					}
-				}
-				err = s.SaveCheckpoint(t.Context(), lost, old, grant.MiB, nil)
-			}
-			if _, step := resume(t, s, "last"); step != "later" || !errors.Is(err, ErrSuperseded) {
-				t.Errorf("after a late %s, which gave %v, the checkpoint is that of %q", late, err, step)
-			}
-		})
+func tryToBegin(t *testing.T, s *Store, id, after container.ID, lapsed *atomic.Bool) (running, error) {
+	r := running{Attempt: Attempt{Key: "task", ID: id, Lapsed: lapsed.Load}, dir: t.TempDir(), lapsed: lapsed}
+	restored, err := s.RestoreCheckpoint(t.Context(), r.Attempt, after, Folder{r.dir, os.Getuid(), os.Getgid()})
+	step, _ := os.ReadFile(filepath.Join(r.dir, "step"))
+	r.Generation, r.found = restored.Generation, string(step)
+	if err == nil && restored.Found != (r.found != "") {
+		t.Errorf("%s began at %q, and was told %+v", id, r.found, restored)
 	}
+	return r, errors.Join(err, os.WriteFile(filepath.Join(r.dir, "step"), []byte(id), 0o600))
+}
+
+func beginAfter(t *testing.T, s *Store, id, after container.ID) running {
+	t.Helper()
+	r, err := tryToBegin(t, s, id, after, new(atomic.Bool))
+	check(t, err)
+	return r
+}
+
+// begin is for a scheduler that sets only the key.
+func begin(t *testing.T, s *Store, id container.ID) running {
+	t.Helper()
+	return beginAfter(t, s, id, "")
+}
+
+func sound() error { return nil }
+
+func (r running) save(t *testing.T, s *Store) error {
+	return s.SaveCheckpoint(t.Context(), r.Attempt, r.dir, 8*grant.MiB, sound)
+}
+
+// impatient is for an attempt that follows one whose node stands still, and so does not beat.
+func impatient(b Bucket) *Store {
+	s := New(b)
+	s.giveUpAfter = beatEvery / 2
+	return s
 }
 
 func TestAStoreThatPausesIsNotTakenForANodeThatIsGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, first := new(memory), Attempt{"task", "first"}
+		m := new(memory)
 		s := New(m)
-		dir, _ := resume(t, s, first.ID)
+		first := begin(t, s, "first")
 		looks, saved := 0, make(chan error, 1)
 		m.read = func(name string) {
-			if name != first.busy() {
+			if name != first.object(kindPending) {
 				return
 			}
 			if looks++; looks == 2 {
-				time.Sleep(2 * busySilence)
+				time.Sleep(2 * giveUpAfter)
 				m.read = nil
-				time.AfterFunc(busyBeat, func() { saved <- s.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil) })
+				time.AfterFunc(beatEvery, func() { saved <- first.save(t, s) })
 			}
 		}
-		_, step := resume(t, s, "second")
-		if err := <-saved; step != "first" {
-			t.Errorf("the next attempt began at %q, and the save gave %v", step, err)
+		second := begin(t, s, "second")
+		if err := <-saved; second.found != "first" {
+			t.Errorf("the next attempt began at %q, and the save gave %v", second.found, err)
 		}
 	})
 }
 
-func TestAContainerOfRelease020SavesItsCheckpoint(t *testing.T) {
-	m := new(memory)
-	s, a := New(m), Attempt{"task", "adopted"}
-	dir, _ := resume(t, s, a.ID)
-	m.objects.Store(a.busy(), []byte("TQ5PZ2MCKBE7LXN4RVJ6HWDY3A"))
-	check(t, s.SaveCheckpoint(t.Context(), a, dir, grant.MiB, nil))
-	if _, step := resume(t, s, "next"); step != "adopted" {
-		t.Errorf("the checkpoint is that of %q", step)
-	}
-}
-
 func TestACheckpointThatFittedItsScratchSpaceIsSaved(t *testing.T) {
-	s, a := New(new(memory)), Attempt{"task", "a"}
-	dir, _ := resume(t, s, a.ID)
+	s := New(new(memory))
+	a := begin(t, s, "a")
+	dir := a.dir
 	content := bytes.Repeat([]byte("x"), int(grant.MiB)-len(a.ID))
 	check(t, os.WriteFile(filepath.Join(dir, "model"), content, 0o600), os.Link(filepath.Join(dir, "model"), filepath.Join(dir, "best")))
-	check(t, s.SaveCheckpoint(t.Context(), a, dir, grant.MiB, nil))
-	dir, _ = resume(t, s, "b")
+	check(t, s.SaveCheckpoint(t.Context(), a.Attempt, dir, grant.MiB, sound))
+	dir = begin(t, s, "b").dir
 	model, lost := os.Stat(filepath.Join(dir, "model"))
 	best, err := os.Stat(filepath.Join(dir, "best"))
 	if check(t, lost, err); !os.SameFile(model, best) || best.Size() != int64(len(content)) {
@@ -166,8 +182,9 @@ func TestACheckpointThatFittedItsScratchSpaceIsSaved(t *testing.T) {
 }
 
 func TestAFileWithHolesCountsOnlyWhatItHolds(t *testing.T) {
-	s, a := New(new(memory)), Attempt{"task", "a"}
-	dir, _ := resume(t, s, a.ID)
+	s := New(new(memory))
+	a := begin(t, s, "a")
+	dir := a.dir
 	const length = 64 << 20
 	f, err := os.Create(filepath.Join(dir, "map"))
 	check(t, err, f.Truncate(length))
@@ -177,13 +194,13 @@ func TestAFileWithHolesCountsOnlyWhatItHolds(t *testing.T) {
 		check(t, err)
 		copy(want[at:], "data")
 	}
-	check(t, f.Close(), s.SaveCheckpoint(t.Context(), a, dir, 8*grant.MiB, nil))
-	dir, _ = resume(t, s, "b")
-	got, err := os.ReadFile(filepath.Join(dir, "map"))
+	check(t, f.Close(), a.save(t, s))
+	b := begin(t, s, "b")
+	got, err := os.ReadFile(filepath.Join(b.dir, "map"))
 	if check(t, err); !bytes.Equal(got, want) {
 		t.Errorf("it came back as %d other bytes", len(got))
 	}
-	check(t, s.SaveCheckpoint(t.Context(), Attempt{"task", "b"}, dir, 8*grant.MiB, nil)) // It still has its holes.
+	check(t, b.save(t, s)) // It still has its holes.
 }
 
 func TestNothingIsStoredInAnotherStoreThanTheBrokers(t *testing.T) {
@@ -197,7 +214,7 @@ func TestNothingIsStoredInAnotherStoreThanTheBrokers(t *testing.T) {
 		check(t, err)
 		mounted.Expect(link.StoreSeen{ID: id})
 		unmounted.Expect(link.StoreSeen{ID: id})
-		_, restored := unmounted.RestoreCheckpoint(t.Context(), Attempt{"task", "a"}, t.TempDir(), 0, 0)
+		_, restored := tryToBegin(t, unmounted, "a", "", new(atomic.Bool))
 		if unmounted.Check(t.Context()) == nil || put(unmounted) == nil || restored == nil {
 			t.Errorf("with the id %q, an empty folder passes for the store", id)
 		}
@@ -224,11 +241,11 @@ func TestTheCheckFindsAStoreThatCantSayWhatIsMissing(t *testing.T) {
 func TestAStoreThatRefusesWritesIsNotTakenForANodeThatIsGone(t *testing.T) {
 	for what, least := range map[string]int64{"every write": 0, "large writes": 512} {
 		synctest.Test(t, func(t *testing.T) {
-			m, first := new(memory), Attempt{"task", "first"}
+			m := new(memory)
 			s := New(m)
-			dir, _ := resume(t, s, first.ID)
+			first := begin(t, s, "first")
 			began := time.Now()
-			m.refuses = func(size int64) bool { return size >= least && time.Since(began) < 3*busySilence+time.Second }
+			m.refuses = func(size int64) bool { return size >= least && time.Since(began) < 3*giveUpAfter+time.Second }
 			insist := func(call func() error) {
 				for err := call(); err != nil && !errors.Is(err, ErrSuperseded); err = call() {
 					time.Sleep(5 * time.Second) // As a node does.
@@ -238,14 +255,14 @@ func TestAStoreThatRefusesWritesIsNotTakenForANodeThatIsGone(t *testing.T) {
 			defer saver.Wait()
 			saver.Go(func() {
 				time.Sleep(4 * time.Second)
-				insist(func() error { return s.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil) })
+				insist(func() error { return first.save(t, s) })
 			})
-			var from Origin
+			var second running
 			insist(func() (err error) {
-				from, err = s.RestoreCheckpoint(t.Context(), Attempt{"task", "second"}, t.TempDir(), os.Getuid(), os.Getgid())
+				second, err = tryToBegin(t, s, "second", "", new(atomic.Bool))
 				return err
 			})
-			if from == "" {
+			if second.found != "first" {
 				t.Errorf("while the store refused %s, the next attempt began from nothing", what)
 			}
 		})

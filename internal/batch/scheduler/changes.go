@@ -27,6 +27,8 @@ type Changes struct {
 
 	Pieces  []*pb.Piece
 	Outputs []*pb.KeptOutput
+
+	DeletedCheckpoints []uint64 // Of these final tasks.
 }
 
 // Added is what is stored once for a task.

@@ -83,6 +83,7 @@ func encodeRow(t *Task) ([]byte, error) {
 		SpecBytes: t.specSize, Keyed: t.keyed, Listed: t.Job.Listed, Retries: t.Retries, Counted: string(t.counted),
 		Team: t.Job.Team, Named: t.named, Collecting: t.collecting, CountedBefore: t.countedBefore,
 		NextBackoffMicros: t.nextBackoff.Microseconds(), Dropped: uint32(t.dropped), Signalled: uint32(t.signalled),
+		CheckpointSaver: string(t.checkpoint.saver), Checkpointed: t.checkpoint.used,
 	}
 	if t.State.Final() {
 		row.State = pb.TaskState(t.State)
@@ -104,6 +105,7 @@ func decodeRow(data []byte) (Task, error) {
 		Attempts: Attempts{
 			Kills: m.GetKills(), Node: m.GetNode(), Last: container.ID(m.GetLastContainer()), Started: Time(m.GetStarted()),
 			End: apipb.EndFrom(m.GetEnd()), Retries: m.GetRetries(), counted: container.ID(m.GetCounted()), countedBefore: m.GetCountedBefore(),
+			checkpoint: checkpointState{container.ID(m.GetCheckpointSaver()), m.GetCheckpointed()},
 			strikes: strikes{
 				time.Duration(m.GetNextBackoffMicros()) * time.Microsecond,
 				uint8(min(m.GetDropped(), maxDropped)), uint8(min(m.GetSignalled(), maxSignalled)),

@@ -274,6 +274,7 @@ func (c *Core) start(now mono.Time, t *task, node *session.Node) {
 		return
 	}
 	t.requests++
+	t.checkpoint.used = spec.Checkpoint != ""
 	t.fresh = false
 	c.id = appendID(c.id[:0], c.queue, t.id, c.word, t.requests)
 	t.Container, t.Node, t.nodeIndex = container.ID(c.id), node.Grant.Node, node.Index
@@ -357,6 +358,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	r = t.blameForSignals(r)
 	c.account(now, t, r)
 	t.count(r.ID)
+	c.noteSaver(t, r)
 	if t.End = r.End; t.Container == "" {
 		t.Last = r.ID
 	}

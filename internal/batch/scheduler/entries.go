@@ -52,7 +52,7 @@ func additionsTo(added []Added) ([]*pb.Addition, error) {
 func changeTo(changes Changes, age time.Duration) (*pb.Change, error) {
 	change := &pb.Change{Progress: progressTo(changes.Mark, age), Rows: make([][]byte, len(changes.Tasks))}
 	change.Jobs, change.Usage, change.Teams = changes.Jobs, changes.Usage, changes.Teams
-	change.Outputs = changes.Outputs
+	change.Outputs, change.DeletedCheckpoints = changes.Outputs, changes.DeletedCheckpoints
 	for i := range changes.Tasks {
 		var err error
 		if change.Rows[i], err = encodeRow(&changes.Tasks[i]); err != nil {

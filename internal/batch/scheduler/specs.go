@@ -68,7 +68,7 @@ func (c *Core) specToRun(t *task) *container.Spec {
 	own := *spec
 	own.Team = team
 	if own.Priority = priority; resumes(spec) {
-		own.CheckpointKey = checkpointKey(c.queue, t.id)
+		own.CheckpointKey, own.CheckpointAfter = checkpointKey(c.queue, t.id), t.saver()
 	}
 	if t.job.Listed {
 		own.Env = withPlace(spec.Env, t.job.ID, uint64(t.id-t.job.ID), uint64(t.job.row.GetJob().GetTasks()))

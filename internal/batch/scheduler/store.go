@@ -46,6 +46,7 @@ const (
 	outputTable     table = 'w' // A KeptOutput for each task id, and after it the pieces, by part and number.
 	heldTable       table = 'x' // An OutputHeld for each id that output is kept with.
 	teamHeldTable   table = 'y' // The same for each team.
+	checkpointTable table = 'c' // Nothing, for each final task whose checkpoint is yet to be deleted.
 )
 
 func (t table) at(n uint64) []byte  { return binary.BigEndian.AppendUint64([]byte{byte(t)}, n) }
@@ -227,6 +228,7 @@ func (s *store) apply(e *pb.Entry) ([]Task, error) {
 		w.delete(unfinishedTable.of(t.ID))
 		w.delete(specTable.of(t.ID))
 	}
+	applyCheckpoints(w, tasks, change.GetDeletedCheckpoints())
 	s.applyOutputs(w, change.GetOutputs())
 	applyJobs(w, change.GetJobs(), change.GetProgress().GetAgeMicros())
 	s.forgetJobs(w, change.GetProgress().GetAgeMicros())

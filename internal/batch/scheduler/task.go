@@ -91,6 +91,7 @@ type Attempts struct {
 	counted       container.ID
 	countedBefore string
 	strikes
+	checkpoint checkpointState
 }
 
 // strikes is what counts towards a wait or a failure, while a task is unfinished.

@@ -99,6 +99,7 @@ func (t *term) run(ctx context.Context) error {
 	parts.Go(t.followTeams)
 	parts.Go(t.keepCollecting)
 	parts.Go(t.keepReclaiming)
+	parts.Go(t.keepDeletingCheckpoints)
 	parts.Wait()
 	return context.Cause(t.ctx)
 }
@@ -252,7 +253,7 @@ func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 	gctune.Limit(limit)
 	t.putOffCollection(surging)
 	switch {
-	case len(changes.Tasks)+len(changes.Jobs)+len(changes.Usage)+len(changes.Pieces) > 0 || changes.Teams != nil || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
+	case len(changes.Tasks)+len(changes.Jobs)+len(changes.Usage)+len(changes.Pieces)+len(changes.DeletedCheckpoints) > 0 || changes.Teams != nil || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
 		err = t.commit(ctx, changes)
 	case awaited && !t.options.alone():
 		if err = t.log.Load().Barrier(ctx); err == nil && !t.leads() {

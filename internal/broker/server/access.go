@@ -63,6 +63,7 @@ var rules = map[string]rule{
 	rpc.SchedulerServiceGetContainerProcedure:      {readers, smallBody},
 	rpc.SchedulerServiceListContainersProcedure:    {readers, smallBody},
 	rpc.SchedulerServiceReadLogsProcedure:          {insiders, smallBody},
+	rpc.SchedulerServiceDeleteCheckpointsProcedure: {placers, smallBody},
 
 	rpc.OperatorServiceGetStatusProcedure:        {onlookers, smallBody},
 	rpc.OperatorServiceGetTeamsProcedure:         {readers, smallBody},

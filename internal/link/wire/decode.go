@@ -41,6 +41,9 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 		m.Warning = &link.Warning{First: k.Warning.GetFirst(), Last: k.Warning.GetLast()}
 	case *linkv1.Frame_StoreSeen:
 		m.StoreSeen = &link.StoreSeen{ID: string(k.StoreSeen.GetId()), StandIn: string(k.StoreSeen.GetStandIn())}
+	case *linkv1.Frame_DeleteCheckpoints:
+		m.DeleteCheckpoints = &link.DeleteCheckpoints{Keys: k.DeleteCheckpoints.GetKeys()}
+		err = apipb.CheckCheckpointKeys(m.DeleteCheckpoints.Keys)
 	case *linkv1.Frame_Revoked:
 		m.Revoked = &link.Revoked{Serials: k.Revoked.GetSerials()}
 	case *linkv1.Frame_Move:

@@ -24,6 +24,8 @@ type Message struct {
 
 	StoreSeen *link.StoreSeen
 	Revoked   *link.Revoked
+
+	DeleteCheckpoints *link.DeleteCheckpoints
 }
 
 func encode(m Message) *linkv1.Frame {
@@ -53,6 +55,8 @@ func encode(m Message) *linkv1.Frame {
 		f.Kind = &linkv1.Frame_Warning{Warning: &linkv1.Warning{First: m.Warning.First, Last: m.Warning.Last}}
 	case m.StoreSeen != nil:
 		f.Kind = &linkv1.Frame_StoreSeen{StoreSeen: &linkv1.StoreSeen{Id: []byte(m.StoreSeen.ID), StandIn: []byte(m.StoreSeen.StandIn)}}
+	case m.DeleteCheckpoints != nil:
+		f.Kind = &linkv1.Frame_DeleteCheckpoints{DeleteCheckpoints: &linkv1.DeleteCheckpoints{Keys: m.DeleteCheckpoints.Keys}}
 	case m.Revoked != nil:
 		f.Kind = &linkv1.Frame_Revoked{Revoked: &linkv1.Revoked{Serials: m.Revoked.Serials}}
 	case m.Move != nil:

@@ -45,6 +45,7 @@ func samples() []Message {
 		}},
 		{Spare: &link.Spare{Of: 4, RevokedVersion: "v"}},
 		{Revoked: &link.Revoked{Serials: "1\n2"}},
+		{DeleteCheckpoints: &link.DeleteCheckpoints{Keys: []string{"q-1", "q-2"}}},
 		{Warning: &link.Warning{First: true, Last: true}},
 		{Move: &link.Move{To: "b:2"}},
 		{LogQuery: &link.LogQuery{Tag: 1, ID: "a", Output: container.Output{Stderr: true, File: "f"}, Offset: 5}},

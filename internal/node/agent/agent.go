@@ -39,6 +39,8 @@ type Options struct {
 	// Doubt is called under the lock for each container whose end the ledger may have without this node's word: one that had
 	// ended before a link, and one that a broker stops. Optional.
 	Doubt func(container.ID)
+	// DeleteCheckpoints is given the keys of a [link.DeleteCheckpoints]. It must not block. Optional.
+	DeleteCheckpoints func(keys []string)
 	// Starting reports whether a container would not outlive the agent yet, as during a pull. Optional.
 	Starting func() bool
 

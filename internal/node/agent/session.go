@@ -125,6 +125,8 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 		go a.move(ctx, s, m.Move.To)
 	case m.StoreSeen != nil && a.opts.StoreSeen != nil:
 		a.opts.StoreSeen(*m.StoreSeen)
+	case m.DeleteCheckpoints != nil && a.opts.DeleteCheckpoints != nil:
+		a.opts.DeleteCheckpoints(m.DeleteCheckpoints.Keys)
 	case m.Revoked != nil:
 		a.opts.Revoked.Set(strings.Fields(m.Revoked.Serials))
 	case m.LogQuery != nil:

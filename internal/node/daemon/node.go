@@ -120,6 +120,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		defer local.Close()
 	}
 	cfg.Scope, cfg.Sources, cfg.Log, cfg.Containers.NodeName = v.scope, v.sources, o.Log, credentials.Identity().Name
+	deleteCheckpoints := checkpointDeleter(ctx, cfg.Containers.Store, o.Log)
 	joined, storeSeen := linkStore(&cfg.Containers)
 	h, err := linux.Open(cfg)
 	if err != nil {
@@ -140,6 +141,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.Labels), Host: o.watched(w), Lock: &w.mu, Logs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
 		Boot: boot, EarlierBoot: earlierBoot(s.StateDir), Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen, Revoked: revoked, Doubt: h.Doubt, Starting: h.Starting,
+		DeleteCheckpoints: deleteCheckpoints,
 	})
 	if err != nil {
 		return err

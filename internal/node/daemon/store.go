@@ -64,7 +64,7 @@ func (s *poolStore) PutOutput(ctx context.Context, id container.ID, pool string,
 }
 
 // beforeLink doubts that a call was overtaken, if it began before any broker had said which store is the cluster's: a mount that
-// has failed has no mark either. A call that finds its mark needs no broker.
+// has failed has no pending object either. A call that finds its own needs no broker.
 func (s *poolStore) beforeLink(call func() error) error {
 	select {
 	case <-s.known:

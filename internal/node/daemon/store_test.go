@@ -34,9 +34,9 @@ func TestAnExitDeletesItsCheckpointOnlyOnceTheLedgerHasSurelyTakenIt(t *testing.
 	dir := t.TempDir()
 	c := newCluster(t, 1, "--store", dir)
 	c.launch()
-	has := func(name string) bool {
-		_, err := os.Stat(filepath.Join(dir, "v1/checkpoints", name))
-		return err == nil
+	has := func(pattern string) bool {
+		found, _ := filepath.Glob(filepath.Join(dir, "v1/checkpoints", pattern))
+		return len(found) > 0
 	}
 	run := func(id container.ID, key string, code int32) {
 		c.start(id, &container.Spec{
@@ -47,7 +47,7 @@ func TestAnExitDeletesItsCheckpointOnlyOnceTheLedgerHasSurelyTakenIt(t *testing.
 	}
 	run("heard-1", "heard", 1)
 	run("heard-2", "heard", 0)
-	c.until("the checkpoint is deleted", func() bool { return !has("heard.tar") && !has("heard.busy") })
+	c.until("the checkpoint is deleted", func() bool { return !has("heard.*") })
 
 	run("unheard-1", "unheard", 1)
 	c.with(func() { c.deaf = true })
@@ -56,8 +56,12 @@ func TestAnExitDeletesItsCheckpointOnlyOnceTheLedgerHasSurelyTakenIt(t *testing.
 		c.deaf = false
 		c.conn.Close() // On the next link, a broker also settles an end that came too late.
 	})
-	c.until("the node has let go of it", func() bool { return !has("unheard.busy") })
-	if !has("unheard.tar") {
+	c.until("the node has let go of it", func() bool { return !has("unheard.saves/*.pending") })
+	if !has("unheard.saves/*.tar") {
 		t.Error("the checkpoint is gone, though its task may have been reported lost")
 	}
+	c.with(func() {
+		c.conn.Send(wire.Message{DeleteCheckpoints: &link.DeleteCheckpoints{Keys: []string{"unheard"}}})
+	})
+	c.until("it is deleted when the broker asks", func() bool { return !has("*") })
 }

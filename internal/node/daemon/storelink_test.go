@@ -14,7 +14,7 @@ import (
 	"sublet.example/sublet/internal/node/runner"
 )
 
-func TestASaveThatFindsNoMarkIsKeptUntilABrokerHasNamedTheStore(t *testing.T) {
+func TestASaveThatFindsNoPendingObjectIsKeptUntilABrokerHasNamedTheStore(t *testing.T) {
 	mountPoint, err := bucket.Flags{Store: t.TempDir()}.Open()
 	if err != nil {
 		t.Fatal(err)
@@ -22,7 +22,7 @@ func TestASaveThatFindsNoMarkIsKeptUntilABrokerHasNamedTheStore(t *testing.T) {
 	o := runner.Options{Store: mountPoint}
 	joined, seen := linkStore(&o)
 	save := func() error {
-		return o.Store.SaveCheckpoint(t.Context(), store.Attempt{Key: "task", ID: "adopted"}, os.DevNull, grant.MiB, nil)
+		return o.Store.SaveCheckpoint(t.Context(), store.Attempt{Key: "task", ID: "adopted", Generation: 1, Lapsed: func() bool { return true }}, os.DevNull, grant.MiB, nil)
 	}
 	if err := save(); err == nil || errors.Is(err, store.ErrSuperseded) {
 		t.Errorf("before any link, it gives %v", err)

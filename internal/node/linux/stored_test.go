@@ -3,18 +3,13 @@
 package linux_test
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/base/store"
-	"sublet.example/sublet/internal/base/store/bucket"
 )
 
 func TestAnExitIsNeverReportedWithoutItsOutputInTheStore(t *testing.T) {
@@ -74,7 +69,9 @@ func (r *rig) stopWithCheckpoint(why container.Reason) {
 	r.start("task", s)
 	r.hear("task", "ready")
 	r.kill("task", why)
-	r.end("task")
+	if end := r.end("task"); !end.SavesCheckpoint {
+		r.t.Errorf("its end does not say that a save follows: %+v", end)
+	}
 }
 
 func TestAnAgentThatStopsAfterADrainSavesTheCheckpointsFirst(t *testing.T) {
@@ -89,22 +86,10 @@ func TestAnAgentThatStopsAfterADrainSavesTheCheckpointsFirst(t *testing.T) {
 	default:
 		t.Fatal("it left while the store was busy")
 	}
-	if from, err := shared.RestoreCheckpoint(t.Context(), store.Attempt{Key: "task", ID: "next"}, t.TempDir(), 0, 0); from == "" {
+	next := store.Attempt{Key: "task", ID: "next", Lapsed: func() bool { return false }}
+	if restored, err := shared.RestoreCheckpoint(t.Context(), next, "", store.Folder{Path: t.TempDir()}); !restored.Found {
 		t.Error("there is no checkpoint", err)
 	}
-}
-
-func TestTheCheckpointOfACancelledTaskIsDeleted(t *testing.T) {
-	n, dir := newNode(t, 1), t.TempDir()
-	n.Containers.Store, _ = bucket.Flags{Store: dir}.Open()
-	r := open(t, n)
-	r.stopWithCheckpoint(container.Stopped)
-	r.leave()
-	var kept error
-	if _, err := os.Stat(filepath.Join(dir, "v1/checkpoints/task.tar")); err == nil {
-		kept = errors.New("it is still in the store")
-	}
-	knownbug.Shows(t, "checkpoints-stay", "still in the store", kept)
 }
 
 func TestTheOutputOfATaskThatPassesItsOwnLimitIsOfferedToItsScheduler(t *testing.T) {

@@ -3,7 +3,6 @@
 package runner
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,66 +13,76 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/base/store"
-	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/scratch"
 	"sublet.example/sublet/mono"
 )
 
-func (t *task) attempt() store.Attempt {
-	return store.Attempt{Key: t.record.CheckpointKey, ID: t.record.ID}
+var agentBegan = container.UnixMilli(time.Now().UnixMilli())
+
+// attempt takes the zero End while the container runs. This agent knows of no lapse from before it began.
+func (r *Runner) attempt(t *task, end container.End) store.Attempt {
+	unseen := end.Reason == container.LeaseExpired || end.Usage.Ended != 0 && end.Usage.Ended < agentBegan
+	return store.Attempt{
+		Key: t.record.CheckpointKey, ID: t.record.ID, Generation: t.record.Generation,
+		Lapsed: func() bool { return unseen || r.cfg.Lapsed(t.record.Started) },
+	}
 }
 
 // restoreCheckpoint fills the checkpoint folder. The spec's files in there are only what a first attempt starts with.
-func (r *Runner) restoreCheckpoint(t *task, p *plan) error {
+func (r *Runner) restoreCheckpoint(t *task, p *plan, after container.ID) error {
 	if r.cfg.Store == nil {
 		return errors.New("checkpoint: the node's agent has no --store")
 	}
-	dir, attempt, uid, gid := filepath.Join(p.Scratch, checkpointDir), t.attempt(), p.UID, p.GID
-	var from store.Origin
-	restored := make(chan error, 1) // A disk that hangs must not hold up a kill.
+	to, attempt := store.Folder{Path: filepath.Join(p.Scratch, checkpointDir), UID: p.UID, GID: p.GID}, r.attempt(t, container.End{})
+	var restored store.Restored
+	done := make(chan error, 1) // A disk that hangs must not hold up a kill.
 	go func() {
-		restored <- persist(t.doomed, func(ctx context.Context) (err error) {
-			if err := cmp.Or(os.RemoveAll(dir), os.MkdirAll(dir, 0o755), os.Chown(dir, uid, gid)); err != nil {
+		done <- persist(t.doomed, func(ctx context.Context) (err error) {
+			if err := errors.Join(os.RemoveAll(to.Path), os.MkdirAll(to.Path, 0o755), os.Chown(to.Path, to.UID, to.GID)); err != nil {
 				return store.OwnDiskError{Err: err}
 			}
-			from, err = r.cfg.Store.RestoreCheckpoint(ctx, attempt, dir, uid, gid)
+			restored, err = r.cfg.Store.RestoreCheckpoint(ctx, attempt, after, to)
 			return err
 		})
 	}()
 	select {
-	case err := <-restored:
-		if err != nil {
+	case err := <-done:
+		if errors.Is(err, store.ErrSuperseded) {
+			t.kill(container.End{Reason: container.LeaseExpired, Detail: "the node's grant ran out before the checkpoint was restored"})
+			return t.doomed.Err()
+		} else if err != nil {
 			return NodeFault(fmt.Errorf("%srestoring its checkpoint: %w", culprit(err), err))
 		}
 	case <-t.doomed.Done():
 		return t.doomed.Err()
 	}
-	t.record.Checkpoint, t.record.Origin, p.Restored = p.Checkpoint, from, from != ""
+	t.record.Checkpoint, t.record.Generation, p.Restored = p.Checkpoint, restored.Generation, restored.Found
 	return nil
 }
 
-// isLatest reports whether no later attempt can have begun. A node that has just thawed still lists what was reported lost long ago.
-func (r *Runner) isLatest(t *task) bool {
-	return t.snapshot().Phase < host.Dying && !r.cfg.Lapsed(t.record.Started)
+// savesCheckpoint is [container.End.SavesCheckpoint].
+func (t *task) savesCheckpoint(end container.End) bool {
+	return t.record.Checkpoint != "" && !succeeded(end)
 }
 
 const (
 	// emptyingTakes is how long after a change of the store's id other files may still be vanishing from it.
 	emptyingTakes = 10 * time.Minute
-	// Marks are read more often in that time. S3 charges for each read.
-	marksOften, marksEvery = 2 * time.Second, 15 * time.Second
+	// Pending objects are read more often in that time. S3 charges for each read.
+	pendingOften, pendingEvery = 2 * time.Second, 15 * time.Second
 )
 
-// keepMarks lets the containers that are running save, whatever becomes of their marks.
-func (r *Runner) keepMarks(ctx context.Context) {
-	for began, pause := time.Now(), marksOften; ; {
+// keepPending has later attempts wait for the containers that are running, even if their scheduler does not set CheckpointAfter,
+// and someone has emptied the store.
+func (r *Runner) keepPending(ctx context.Context) {
+	for began, pause := time.Now(), pendingOften; ; {
 		for t := range r.live.all() {
 			if t.record.Checkpoint != "" {
-				_ = r.cfg.Store.KeepMark(ctx, t.attempt(), t.record.Origin, func() bool { return r.isLatest(t) }) // The next round tries again.
+				_ = r.cfg.Store.KeepPending(ctx, r.attempt(t, container.End{})) // The next pass tries again.
 			}
 		}
 		if time.Since(began) > emptyingTakes {
-			pause = marksEvery
+			pause = pendingEvery
 		}
 		if mono.Sleep(ctx, pause) != nil {
 			return
@@ -88,7 +97,7 @@ func (r *Runner) announceSave(t *task, end container.End) (stop func()) {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	quiet := r.cfg.Store.KeepBeating(ctx, t.attempt())
+	quiet := r.cfg.Store.KeepBeating(ctx, r.attempt(t, end))
 	go func() {
 		defer cancel()
 		for mono.Sleep(ctx, time.Second) == nil && offload.Within(scratch.HungAfter, func() { _ = r.disk.Vouch() }) {
@@ -115,9 +124,9 @@ func (r *Runner) saveCheckpoint(t *task, end container.End, announced func()) er
 		stillSound := r.disk.WhileWritesHold() // A file may be dropped from the cache while the save is on its way to it.
 		sound := end.Reason != container.OverDisk && ran && r.checkScratch(t) == nil
 		if announced(); !sound { // A save has beats of its own, and none may follow it.
-			return r.cfg.Store.ReleaseCheckpoint(ctx, t.attempt())
+			return r.cfg.Store.ReleaseCheckpoint(ctx, r.attempt(t, end))
 		}
-		return r.cfg.Store.SaveCheckpoint(ctx, t.attempt(), dir, r.cfg.Scratch, stillSound)
+		return r.cfg.Store.SaveCheckpoint(ctx, r.attempt(t, end), dir, r.cfg.Scratch, stillSound)
 	})
 	// An agent that died while it removed the folder would leave a part of it for the next to save.
 	return errors.Join(err, os.Rename(dir, dir+".saved"))
@@ -142,5 +151,5 @@ func (r *Runner) discardCheckpoint(t *task, doubted bool) error {
 	if doubted {
 		call = r.cfg.Store.ReleaseCheckpoint
 	}
-	return persist(context.Background(), func(ctx context.Context) error { return call(ctx, t.attempt()) })
+	return persist(context.Background(), func(ctx context.Context) error { return call(ctx, r.attempt(t, t.snapshot().End)) })
 }

@@ -111,8 +111,8 @@ type failingStore struct {
 	err error
 }
 
-func (s failingStore) RestoreCheckpoint(context.Context, store.Attempt, string, int, int) (store.Origin, error) {
-	return "", s.err
+func (s failingStore) RestoreCheckpoint(context.Context, store.Attempt, container.ID, store.Folder) (store.Restored, error) {
+	return store.Restored{}, s.err
 }
 
 func TestAFailedRestoreNamesTheDiskOrTheStoreAndClosesTheNode(t *testing.T) {
@@ -121,7 +121,7 @@ func TestAFailedRestoreNamesTheDiskOrTheStoreAndClosesTheNode(t *testing.T) {
 			r := new(Runner)
 			r.cfg.Store = failingStore{err: err}
 			task := newTask(Layout{RunDir: t.TempDir()}, record{ID: "c"})
-			end := failedStart(r.restoreCheckpoint(task, &plan{Scratch: t.TempDir(), UID: os.Getuid(), GID: os.Getgid()}).Error())
+			end := failedStart(r.restoreCheckpoint(task, &plan{Scratch: t.TempDir(), UID: os.Getuid(), GID: os.Getgid()}, "").Error())
 			if r.noteStart(end, true); end.Reason != container.NodeFault || !strings.Contains(end.Detail, want) || !strings.Contains(r.CantStart(), want) {
 				t.Errorf("it ended as %+v, and the node says %q", end, r.CantStart())
 			}

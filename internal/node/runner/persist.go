@@ -18,8 +18,8 @@ import (
 type Store interface {
 	Check(ctx context.Context) error
 	PutOutput(ctx context.Context, id container.ID, pool string, parts []link.LogPart) error
-	RestoreCheckpoint(ctx context.Context, a store.Attempt, dir string, uid, gid int) (store.Origin, error)
-	KeepMark(ctx context.Context, a store.Attempt, from store.Origin, isLatest func() bool) error
+	RestoreCheckpoint(ctx context.Context, a store.Attempt, after container.ID, to store.Folder) (store.Restored, error)
+	KeepPending(ctx context.Context, a store.Attempt) error
 	KeepBeating(ctx context.Context, a store.Attempt) (stop func())
 	SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes, sound func() error) error
 	ReleaseCheckpoint(ctx context.Context, a store.Attempt) error
@@ -93,6 +93,6 @@ func (r *Runner) doubtStore(ctx context.Context) {
 		stop()
 		mending, cancel := context.WithCancel(ctx)
 		stop = cancel
-		go r.keepMarks(mending)
+		go r.keepPending(mending)
 	}
 }

@@ -105,7 +105,7 @@ type record struct {
 	StopSignal    unix.Signal       `json:",omitempty"` // Its notice, in place of SIGTERM.
 	CheckpointKey string            `json:",omitempty"`
 	Checkpoint    string            `json:",omitempty"` // The folder as the container sees it, once that has been restored.
-	Origin        store.Origin      `json:",omitempty"` // What that was restored from.
+	Generation    store.Generation  `json:",omitempty"` // What that restore gave. Zero under 0.3.0.
 	Pool          string            `json:",omitempty"` // Its node's at its start.
 	StreamLimit   grant.Bytes       `json:",omitempty"` // Zero means the bound on scratch space.
 	PIDsRefused   int64             `json:",omitempty"` // By batch's cap, before it began.

@@ -279,6 +279,7 @@ func (r *Runner) supervise(t *task, log *output.Log, image bool, start func() (*
 		end = r.withMessage(t, end)
 		end.Usage = usage()
 		end.OutputOnNode = r.cfg.Store == nil && isResult(end)
+		end.SavesCheckpoint = t.savesCheckpoint(end)
 		end = t.settle(end)
 		r.noteStart(end, image)
 		t.finish(end)

@@ -184,7 +184,7 @@ func (r *Runner) planFiles(t *task, spec *container.Spec, p *plan) (err error) {
 		return nil
 	}
 	t.record.CheckpointKey = cmp.Or(spec.CheckpointKey, string(t.record.ID))
-	return r.restoreCheckpoint(t, p)
+	return r.restoreCheckpoint(t, p, spec.CheckpointAfter)
 }
 
 // confine makes the container's group. It gets a weight, not a quota: v1 refuses to lower batch's quota under a

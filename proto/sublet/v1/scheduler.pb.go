@@ -14,12 +14,13 @@
 package subletv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 )
 
 const (
@@ -1627,6 +1628,96 @@ func (x *ListContainersResponse) GetNextPageToken() string {
 	return ""
 }
 
+type DeleteCheckpointsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256, each a spec's checkpoint_key.
+	Keys          []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteCheckpointsRequest) Reset() {
+	*x = DeleteCheckpointsRequest{}
+	mi := &file_sublet_v1_scheduler_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteCheckpointsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteCheckpointsRequest) ProtoMessage() {}
+
+func (x *DeleteCheckpointsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_scheduler_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteCheckpointsRequest.ProtoReflect.Descriptor instead.
+func (*DeleteCheckpointsRequest) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_scheduler_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *DeleteCheckpointsRequest) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type DeleteCheckpointsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys of which the store may still have something. Their deletion has begun, and waits for any save that is under way.
+	Pending       []string `protobuf:"bytes,1,rep,name=pending,proto3" json:"pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteCheckpointsResponse) Reset() {
+	*x = DeleteCheckpointsResponse{}
+	mi := &file_sublet_v1_scheduler_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteCheckpointsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteCheckpointsResponse) ProtoMessage() {}
+
+func (x *DeleteCheckpointsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_scheduler_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteCheckpointsResponse.ProtoReflect.Descriptor instead.
+func (*DeleteCheckpointsResponse) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_scheduler_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *DeleteCheckpointsResponse) GetPending() []string {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
 type ReadLogsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1644,7 +1735,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_sublet_v1_scheduler_proto_msgTypes[24]
+	mi := &file_sublet_v1_scheduler_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1747,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_scheduler_proto_msgTypes[24]
+	mi := &file_sublet_v1_scheduler_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1760,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_scheduler_proto_rawDescGZIP(), []int{24}
+	return file_sublet_v1_scheduler_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadLogsRequest) GetId() string {
@@ -1726,7 +1817,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_sublet_v1_scheduler_proto_msgTypes[25]
+	mi := &file_sublet_v1_scheduler_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1829,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_scheduler_proto_msgTypes[25]
+	mi := &file_sublet_v1_scheduler_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1842,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_scheduler_proto_rawDescGZIP(), []int{25}
+	return file_sublet_v1_scheduler_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadLogsResponse) GetData() []byte {
@@ -1910,7 +2001,11 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\n" +
 	"containers\x18\x01 \x03(\v2\x14.sublet.v1.ContainerR\n" +
 	"containers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"y\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\".\n" +
+	"\x18DeleteCheckpointsRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\"5\n" +
+	"\x19DeleteCheckpointsResponse\x12\x18\n" +
+	"\apending\x18\x01 \x03(\tR\apending\"y\n" +
 	"\x0fReadLogsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -1932,7 +2027,7 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x0fOUTCOME_UNKNOWN\x10\x03\x12\x17\n" +
 	"\x13OUTCOME_UNAVAILABLE\x10\x04\x12\x13\n" +
 	"\x0fOUTCOME_EXPIRED\x10\x05\x12\x14\n" +
-	"\x10OUTCOME_CONFLICT\x10\x062\xc6\b\n" +
+	"\x10OUTCOME_CONFLICT\x10\x062\xab\t\n" +
 	"\x10SchedulerService\x12L\n" +
 	"\vOpenSession\x12\x1d.sublet.v1.OpenSessionRequest\x1a\x1e.sublet.v1.OpenSessionResponse\x12T\n" +
 	"\x11OpenSessionStream\x12\x1d.sublet.v1.OpenSessionRequest\x1a\x1e.sublet.v1.OpenSessionResponse0\x01\x12F\n" +
@@ -1949,7 +2044,8 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"FollowEnds\x12\x1c.sublet.v1.FollowEndsRequest\x1a\x1b.sublet.v1.ReadEndsResponse0\x01\x12T\n" +
 	"\fGetContainer\x12\x1e.sublet.v1.GetContainerRequest\x1a\x1f.sublet.v1.GetContainerResponse\"\x03\x90\x02\x01\x12Z\n" +
 	"\x0eListContainers\x12 .sublet.v1.ListContainersRequest\x1a!.sublet.v1.ListContainersResponse\"\x03\x90\x02\x01\x12H\n" +
-	"\bReadLogs\x12\x1a.sublet.v1.ReadLogsRequest\x1a\x1b.sublet.v1.ReadLogsResponse\"\x03\x90\x02\x01B0Z.sublet.example/sublet/proto/sublet/v1;subletv1b\x06proto3"
+	"\bReadLogs\x12\x1a.sublet.v1.ReadLogsRequest\x1a\x1b.sublet.v1.ReadLogsResponse\"\x03\x90\x02\x01\x12c\n" +
+	"\x11DeleteCheckpoints\x12#.sublet.v1.DeleteCheckpointsRequest\x1a$.sublet.v1.DeleteCheckpointsResponse\"\x03\x90\x02\x02B0Z.sublet.example/sublet/proto/sublet/v1;subletv1b\x06proto3"
 
 var (
 	file_sublet_v1_scheduler_proto_rawDescOnce sync.Once
@@ -1964,68 +2060,70 @@ func file_sublet_v1_scheduler_proto_rawDescGZIP() []byte {
 }
 
 var file_sublet_v1_scheduler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_sublet_v1_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_sublet_v1_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_sublet_v1_scheduler_proto_goTypes = []any{
-	(Outcome)(0),                   // 0: sublet.v1.Outcome
-	(*OpenSessionRequest)(nil),     // 1: sublet.v1.OpenSessionRequest
-	(*OpenSessionResponse)(nil),    // 2: sublet.v1.OpenSessionResponse
-	(*HeartbeatRequest)(nil),       // 3: sublet.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),      // 4: sublet.v1.HeartbeatResponse
-	(*ListGrantsRequest)(nil),      // 5: sublet.v1.ListGrantsRequest
-	(*ListGrantsResponse)(nil),     // 6: sublet.v1.ListGrantsResponse
-	(*GetGrantRequest)(nil),        // 7: sublet.v1.GetGrantRequest
-	(*GetGrantResponse)(nil),       // 8: sublet.v1.GetGrantResponse
-	(*WatchGrantsRequest)(nil),     // 9: sublet.v1.WatchGrantsRequest
-	(*WatchGrantsResponse)(nil),    // 10: sublet.v1.WatchGrantsResponse
-	(*Gone)(nil),                   // 11: sublet.v1.Gone
-	(*AllocateRequest)(nil),        // 12: sublet.v1.AllocateRequest
-	(*Allocation)(nil),             // 13: sublet.v1.Allocation
-	(*AllocateResponse)(nil),       // 14: sublet.v1.AllocateResponse
-	(*Answer)(nil),                 // 15: sublet.v1.Answer
-	(*StopRequest)(nil),            // 16: sublet.v1.StopRequest
-	(*StopResponse)(nil),           // 17: sublet.v1.StopResponse
-	(*ReadEndsRequest)(nil),        // 18: sublet.v1.ReadEndsRequest
-	(*FollowEndsRequest)(nil),      // 19: sublet.v1.FollowEndsRequest
-	(*ReadEndsResponse)(nil),       // 20: sublet.v1.ReadEndsResponse
-	(*GetContainerRequest)(nil),    // 21: sublet.v1.GetContainerRequest
-	(*GetContainerResponse)(nil),   // 22: sublet.v1.GetContainerResponse
-	(*ListContainersRequest)(nil),  // 23: sublet.v1.ListContainersRequest
-	(*ListContainersResponse)(nil), // 24: sublet.v1.ListContainersResponse
-	(*ReadLogsRequest)(nil),        // 25: sublet.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),       // 26: sublet.v1.ReadLogsResponse
-	(*Broker)(nil),                 // 27: sublet.v1.Broker
-	(*Container)(nil),              // 28: sublet.v1.Container
-	(*Resources)(nil),              // 29: sublet.v1.Resources
-	(*Grant)(nil),                  // 30: sublet.v1.Grant
-	(*Spec)(nil),                   // 31: sublet.v1.Spec
-	(Refusal)(0),                   // 32: sublet.v1.Refusal
-	(*durationpb.Duration)(nil),    // 33: google.protobuf.Duration
-	(State)(0),                     // 34: sublet.v1.State
-	(Reason)(0),                    // 35: sublet.v1.Reason
+	(Outcome)(0),                      // 0: sublet.v1.Outcome
+	(*OpenSessionRequest)(nil),        // 1: sublet.v1.OpenSessionRequest
+	(*OpenSessionResponse)(nil),       // 2: sublet.v1.OpenSessionResponse
+	(*HeartbeatRequest)(nil),          // 3: sublet.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),         // 4: sublet.v1.HeartbeatResponse
+	(*ListGrantsRequest)(nil),         // 5: sublet.v1.ListGrantsRequest
+	(*ListGrantsResponse)(nil),        // 6: sublet.v1.ListGrantsResponse
+	(*GetGrantRequest)(nil),           // 7: sublet.v1.GetGrantRequest
+	(*GetGrantResponse)(nil),          // 8: sublet.v1.GetGrantResponse
+	(*WatchGrantsRequest)(nil),        // 9: sublet.v1.WatchGrantsRequest
+	(*WatchGrantsResponse)(nil),       // 10: sublet.v1.WatchGrantsResponse
+	(*Gone)(nil),                      // 11: sublet.v1.Gone
+	(*AllocateRequest)(nil),           // 12: sublet.v1.AllocateRequest
+	(*Allocation)(nil),                // 13: sublet.v1.Allocation
+	(*AllocateResponse)(nil),          // 14: sublet.v1.AllocateResponse
+	(*Answer)(nil),                    // 15: sublet.v1.Answer
+	(*StopRequest)(nil),               // 16: sublet.v1.StopRequest
+	(*StopResponse)(nil),              // 17: sublet.v1.StopResponse
+	(*ReadEndsRequest)(nil),           // 18: sublet.v1.ReadEndsRequest
+	(*FollowEndsRequest)(nil),         // 19: sublet.v1.FollowEndsRequest
+	(*ReadEndsResponse)(nil),          // 20: sublet.v1.ReadEndsResponse
+	(*GetContainerRequest)(nil),       // 21: sublet.v1.GetContainerRequest
+	(*GetContainerResponse)(nil),      // 22: sublet.v1.GetContainerResponse
+	(*ListContainersRequest)(nil),     // 23: sublet.v1.ListContainersRequest
+	(*ListContainersResponse)(nil),    // 24: sublet.v1.ListContainersResponse
+	(*DeleteCheckpointsRequest)(nil),  // 25: sublet.v1.DeleteCheckpointsRequest
+	(*DeleteCheckpointsResponse)(nil), // 26: sublet.v1.DeleteCheckpointsResponse
+	(*ReadLogsRequest)(nil),           // 27: sublet.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),          // 28: sublet.v1.ReadLogsResponse
+	(*Broker)(nil),                    // 29: sublet.v1.Broker
+	(*Container)(nil),                 // 30: sublet.v1.Container
+	(*Resources)(nil),                 // 31: sublet.v1.Resources
+	(*Grant)(nil),                     // 32: sublet.v1.Grant
+	(*Spec)(nil),                      // 33: sublet.v1.Spec
+	(Refusal)(0),                      // 34: sublet.v1.Refusal
+	(*durationpb.Duration)(nil),       // 35: google.protobuf.Duration
+	(State)(0),                        // 36: sublet.v1.State
+	(Reason)(0),                       // 37: sublet.v1.Reason
 }
 var file_sublet_v1_scheduler_proto_depIdxs = []int32{
-	27, // 0: sublet.v1.OpenSessionResponse.brokers:type_name -> sublet.v1.Broker
-	28, // 1: sublet.v1.OpenSessionResponse.unfinished:type_name -> sublet.v1.Container
-	29, // 2: sublet.v1.ListGrantsRequest.room:type_name -> sublet.v1.Resources
-	30, // 3: sublet.v1.ListGrantsResponse.grants:type_name -> sublet.v1.Grant
-	30, // 4: sublet.v1.GetGrantResponse.grant:type_name -> sublet.v1.Grant
-	30, // 5: sublet.v1.WatchGrantsResponse.grants:type_name -> sublet.v1.Grant
+	29, // 0: sublet.v1.OpenSessionResponse.brokers:type_name -> sublet.v1.Broker
+	30, // 1: sublet.v1.OpenSessionResponse.unfinished:type_name -> sublet.v1.Container
+	31, // 2: sublet.v1.ListGrantsRequest.room:type_name -> sublet.v1.Resources
+	32, // 3: sublet.v1.ListGrantsResponse.grants:type_name -> sublet.v1.Grant
+	32, // 4: sublet.v1.GetGrantResponse.grant:type_name -> sublet.v1.Grant
+	32, // 5: sublet.v1.WatchGrantsResponse.grants:type_name -> sublet.v1.Grant
 	11, // 6: sublet.v1.WatchGrantsResponse.gone:type_name -> sublet.v1.Gone
-	27, // 7: sublet.v1.WatchGrantsResponse.brokers:type_name -> sublet.v1.Broker
-	29, // 8: sublet.v1.WatchGrantsResponse.total:type_name -> sublet.v1.Resources
+	29, // 7: sublet.v1.WatchGrantsResponse.brokers:type_name -> sublet.v1.Broker
+	31, // 8: sublet.v1.WatchGrantsResponse.total:type_name -> sublet.v1.Resources
 	13, // 9: sublet.v1.AllocateRequest.allocations:type_name -> sublet.v1.Allocation
-	31, // 10: sublet.v1.AllocateRequest.templates:type_name -> sublet.v1.Spec
-	31, // 11: sublet.v1.Allocation.spec:type_name -> sublet.v1.Spec
+	33, // 10: sublet.v1.AllocateRequest.templates:type_name -> sublet.v1.Spec
+	33, // 11: sublet.v1.Allocation.spec:type_name -> sublet.v1.Spec
 	15, // 12: sublet.v1.AllocateResponse.answers:type_name -> sublet.v1.Answer
 	0,  // 13: sublet.v1.Answer.outcome:type_name -> sublet.v1.Outcome
-	32, // 14: sublet.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	30, // 15: sublet.v1.Answer.grant:type_name -> sublet.v1.Grant
-	33, // 16: sublet.v1.ReadEndsRequest.wait:type_name -> google.protobuf.Duration
-	28, // 17: sublet.v1.ReadEndsResponse.containers:type_name -> sublet.v1.Container
-	28, // 18: sublet.v1.GetContainerResponse.container:type_name -> sublet.v1.Container
-	34, // 19: sublet.v1.ListContainersRequest.states:type_name -> sublet.v1.State
-	35, // 20: sublet.v1.ListContainersRequest.reason:type_name -> sublet.v1.Reason
-	28, // 21: sublet.v1.ListContainersResponse.containers:type_name -> sublet.v1.Container
+	34, // 14: sublet.v1.Answer.refusal:type_name -> sublet.v1.Refusal
+	32, // 15: sublet.v1.Answer.grant:type_name -> sublet.v1.Grant
+	35, // 16: sublet.v1.ReadEndsRequest.wait:type_name -> google.protobuf.Duration
+	30, // 17: sublet.v1.ReadEndsResponse.containers:type_name -> sublet.v1.Container
+	30, // 18: sublet.v1.GetContainerResponse.container:type_name -> sublet.v1.Container
+	36, // 19: sublet.v1.ListContainersRequest.states:type_name -> sublet.v1.State
+	37, // 20: sublet.v1.ListContainersRequest.reason:type_name -> sublet.v1.Reason
+	30, // 21: sublet.v1.ListContainersResponse.containers:type_name -> sublet.v1.Container
 	1,  // 22: sublet.v1.SchedulerService.OpenSession:input_type -> sublet.v1.OpenSessionRequest
 	1,  // 23: sublet.v1.SchedulerService.OpenSessionStream:input_type -> sublet.v1.OpenSessionRequest
 	3,  // 24: sublet.v1.SchedulerService.Heartbeat:input_type -> sublet.v1.HeartbeatRequest
@@ -2039,23 +2137,25 @@ var file_sublet_v1_scheduler_proto_depIdxs = []int32{
 	19, // 32: sublet.v1.SchedulerService.FollowEnds:input_type -> sublet.v1.FollowEndsRequest
 	21, // 33: sublet.v1.SchedulerService.GetContainer:input_type -> sublet.v1.GetContainerRequest
 	23, // 34: sublet.v1.SchedulerService.ListContainers:input_type -> sublet.v1.ListContainersRequest
-	25, // 35: sublet.v1.SchedulerService.ReadLogs:input_type -> sublet.v1.ReadLogsRequest
-	2,  // 36: sublet.v1.SchedulerService.OpenSession:output_type -> sublet.v1.OpenSessionResponse
-	2,  // 37: sublet.v1.SchedulerService.OpenSessionStream:output_type -> sublet.v1.OpenSessionResponse
-	4,  // 38: sublet.v1.SchedulerService.Heartbeat:output_type -> sublet.v1.HeartbeatResponse
-	6,  // 39: sublet.v1.SchedulerService.ListGrants:output_type -> sublet.v1.ListGrantsResponse
-	8,  // 40: sublet.v1.SchedulerService.GetGrant:output_type -> sublet.v1.GetGrantResponse
-	10, // 41: sublet.v1.SchedulerService.WatchGrants:output_type -> sublet.v1.WatchGrantsResponse
-	14, // 42: sublet.v1.SchedulerService.Allocate:output_type -> sublet.v1.AllocateResponse
-	14, // 43: sublet.v1.SchedulerService.AllocateStream:output_type -> sublet.v1.AllocateResponse
-	17, // 44: sublet.v1.SchedulerService.Stop:output_type -> sublet.v1.StopResponse
-	20, // 45: sublet.v1.SchedulerService.ReadEnds:output_type -> sublet.v1.ReadEndsResponse
-	20, // 46: sublet.v1.SchedulerService.FollowEnds:output_type -> sublet.v1.ReadEndsResponse
-	22, // 47: sublet.v1.SchedulerService.GetContainer:output_type -> sublet.v1.GetContainerResponse
-	24, // 48: sublet.v1.SchedulerService.ListContainers:output_type -> sublet.v1.ListContainersResponse
-	26, // 49: sublet.v1.SchedulerService.ReadLogs:output_type -> sublet.v1.ReadLogsResponse
-	36, // [36:50] is the sub-list for method output_type
-	22, // [22:36] is the sub-list for method input_type
+	27, // 35: sublet.v1.SchedulerService.ReadLogs:input_type -> sublet.v1.ReadLogsRequest
+	25, // 36: sublet.v1.SchedulerService.DeleteCheckpoints:input_type -> sublet.v1.DeleteCheckpointsRequest
+	2,  // 37: sublet.v1.SchedulerService.OpenSession:output_type -> sublet.v1.OpenSessionResponse
+	2,  // 38: sublet.v1.SchedulerService.OpenSessionStream:output_type -> sublet.v1.OpenSessionResponse
+	4,  // 39: sublet.v1.SchedulerService.Heartbeat:output_type -> sublet.v1.HeartbeatResponse
+	6,  // 40: sublet.v1.SchedulerService.ListGrants:output_type -> sublet.v1.ListGrantsResponse
+	8,  // 41: sublet.v1.SchedulerService.GetGrant:output_type -> sublet.v1.GetGrantResponse
+	10, // 42: sublet.v1.SchedulerService.WatchGrants:output_type -> sublet.v1.WatchGrantsResponse
+	14, // 43: sublet.v1.SchedulerService.Allocate:output_type -> sublet.v1.AllocateResponse
+	14, // 44: sublet.v1.SchedulerService.AllocateStream:output_type -> sublet.v1.AllocateResponse
+	17, // 45: sublet.v1.SchedulerService.Stop:output_type -> sublet.v1.StopResponse
+	20, // 46: sublet.v1.SchedulerService.ReadEnds:output_type -> sublet.v1.ReadEndsResponse
+	20, // 47: sublet.v1.SchedulerService.FollowEnds:output_type -> sublet.v1.ReadEndsResponse
+	22, // 48: sublet.v1.SchedulerService.GetContainer:output_type -> sublet.v1.GetContainerResponse
+	24, // 49: sublet.v1.SchedulerService.ListContainers:output_type -> sublet.v1.ListContainersResponse
+	28, // 50: sublet.v1.SchedulerService.ReadLogs:output_type -> sublet.v1.ReadLogsResponse
+	26, // 51: sublet.v1.SchedulerService.DeleteCheckpoints:output_type -> sublet.v1.DeleteCheckpointsResponse
+	37, // [37:52] is the sub-list for method output_type
+	22, // [22:37] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -2074,7 +2174,7 @@ func file_sublet_v1_scheduler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_scheduler_proto_rawDesc), len(file_sublet_v1_scheduler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,6 +3,7 @@ package bucket
 
 import (
 	"errors"
+	"math"
 	"net/url"
 	"path/filepath"
 	"strings"
@@ -18,7 +19,7 @@ type Flags struct {
 // Open returns the store, or nil if none is set. It sends nothing yet.
 func (f Flags) Open() (*store.Store, error) {
 	var m medium
-	var large int64 = mostCalls
+	var buffered int64 = math.MaxInt64 // A folder holds none.
 	var err error
 	open := func(b store.Bucket) *store.Store { return store.NewMounted(b, filepath.Clean(f.Store)) }
 	switch u, bad := url.Parse(f.Store); {
@@ -27,15 +28,15 @@ func (f Flags) Open() (*store.Store, error) {
 	case !strings.Contains(f.Store, "://"):
 		m, err = openFolder(f.Store)
 	case bad == nil && u.Scheme == "s3":
-		m, err = openS3(u)
-		large, open = mostLarge, store.New
+		m, err = openS3(u, nil)
+		buffered, open = mostBuffered, store.New
 	default:
 		err = errors.New("it must be a folder, or s3://BUCKET/PREFIX")
 	}
 	if err != nil {
 		return nil, errors.New("--store: " + err.Error())
 	}
-	return open(watch(m, large)), nil
+	return open(watch(m, buffered)), nil
 }
 
 // Folder returns the store's path, or nothing if it is not a folder.

@@ -83,9 +83,13 @@ func seaweed(t *testing.T) string {
 }
 
 func TestAFolderKeepsOutputAndCheckpoints(t *testing.T) {
-	s := open(t, t.TempDir())
+	dir := t.TempDir()
+	s := open(t, dir)
 	keepsOutput(t, s)
 	keepsCheckpoints(t, s)
+	if left, err := os.ReadDir(filepath.Join(dir, "v1/checkpoints")); len(left) > 0 || err != nil {
+		t.Errorf("%v is left: %v", left, err)
+	}
 	isNotBlamed(t, s)
 }
 
@@ -95,10 +99,8 @@ func TestS3KeepsOutputAndCheckpoints(t *testing.T) {
 	keepsOutput(t, s)
 	keepsCheckpoints(t, s)
 	isNotBlamed(t, s)
-	isFenced(t, location)
-	staysFenced(t, location)
-	savesWithoutConditions(t, location)
-	repeatsNoDelete(t, location)
+	survivesLateRequests(t, location)
+	repeatsNoSharedDelete(t, location)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
 	if _, err := open(t, location).ReadOutput(t.Context(), "a", container.Output{}, 0); err == nil || errors.Is(err, store.ErrNotStored) {
 		t.Errorf("with the wrong key, a read gives %v", err)
@@ -160,32 +162,61 @@ func isNotBlamed(t *testing.T, s *store.Store) {
 	for _, size := range []int64{1, 17 << 20} {
 		expect("an output that can't be read", s.PutOutput(t.Context(), "unread", "default", []link.LogPart{{Size: size, Data: iotest.ErrReader(syscall.EIO)}}))
 	}
-	first, dir := store.Attempt{Key: "unwritten", ID: "first"}, t.TempDir()
-	_, save, err := attempt(t, s, first, 0)
-	check(t, err, save(s), os.Mkdir(filepath.Join(dir, "step"), 0o700))
-	_, err = s.RestoreCheckpoint(t.Context(), store.Attempt{Key: first.Key, ID: "second"}, dir, os.Getuid(), os.Getgid())
+	dir := t.TempDir()
+	check(t, begin(t, s, "unwritten", "first", t.TempDir()).save(t, s), os.Mkdir(filepath.Join(dir, "step"), 0o700))
+	_, err := tryToBegin(t, s, "unwritten", "second", dir)
 	expect("a checkpoint that can't be written", err)
+}
+
+// running is an attempt that has begun, and has left its own id as the step.
+type running struct {
+	store.Attempt
+	dir   string
+	found string // The step that it began at.
+}
+
+func never() bool  { return false }
+func sound() error { return nil }
+
+func tryToBegin(t *testing.T, s *store.Store, key string, id container.ID, dir string) (running, error) {
+	a := store.Attempt{Key: key, ID: id, Lapsed: never}
+	restored, err := s.RestoreCheckpoint(t.Context(), a, "", store.Folder{Path: dir, UID: os.Getuid(), GID: os.Getgid()})
+	if a.Generation = restored.Generation; err != nil {
+		return running{}, err
+	}
+	step, _ := os.ReadFile(filepath.Join(dir, "step"))
+	return running{a, dir, string(step)}, os.WriteFile(filepath.Join(dir, "step"), []byte(id), 0o600)
+}
+
+func begin(t *testing.T, s *store.Store, key string, id container.ID, dir string) running {
+	t.Helper()
+	r, err := tryToBegin(t, s, key, id, dir)
+	check(t, err)
+	return r
+}
+
+func (r running) save(t *testing.T, s *store.Store) error {
+	return s.SaveCheckpoint(t.Context(), r.Attempt, r.dir, grant.GiB, sound)
 }
 
 func keepsCheckpoints(t *testing.T, s *store.Store) {
 	ctx, first, second := t.Context(), t.TempDir(), t.TempDir()
-	as := func(dir string) store.Attempt {
-		return store.Attempt{Key: "task", ID: container.ID(filepath.Base(dir))}
-	}
-	restore := func(dir string) error {
-		_, err := s.RestoreCheckpoint(ctx, as(dir), dir, os.Getuid(), os.Getgid())
-		return err
-	}
+	saver := begin(t, s, "task", "first", first)
 	name, content := "deep/"+strings.Repeat("n", 200)+"\xff", noise(17<<20+1)
-	check(t, restore(first), os.MkdirAll(filepath.Join(first, "deep", "empty"), 0o700),
+	check(t, os.MkdirAll(filepath.Join(first, "deep", "empty"), 0o700),
 		os.WriteFile(filepath.Join(first, name), content, 0o750), os.Symlink("/not/followed", filepath.Join(first, "latest")))
 	restored := make(chan error)
-	go func() { restored <- restore(second) }() // The next attempt starts before the save does.
+	var next running
+	go func() { // The next attempt starts before the save does.
+		var err error
+		next, err = tryToBegin(t, s, "task", "second", second)
+		restored <- err
+	}()
 	time.Sleep(300 * time.Millisecond)
-	if err := s.SaveCheckpoint(ctx, as(first), first, 16*grant.MiB, nil); err == nil {
+	if err := s.SaveCheckpoint(ctx, saver.Attempt, first, 16*grant.MiB, sound); err == nil {
 		t.Error("a checkpoint past its limit was saved")
 	}
-	check(t, s.SaveCheckpoint(ctx, as(first), first, grant.GiB, nil), <-restored)
+	check(t, saver.save(t, s), <-restored)
 	got, unread := os.ReadFile(filepath.Join(second, name))
 	target, unlinked := os.Readlink(filepath.Join(second, "latest"))
 	info, missing := os.Stat(filepath.Join(second, "deep", "empty"))
@@ -193,26 +224,52 @@ func keepsCheckpoints(t *testing.T, s *store.Store) {
 	if !bytes.Equal(got, content) || target != "/not/followed" || info.Mode() != os.ModeDir|0o700 {
 		t.Errorf("restored %d bytes, a link to %s and a folder of %v", len(got), target, info.Mode())
 	}
-	third := t.TempDir()
-	check(t, s.DiscardCheckpoint(ctx, as(second)), restore(third), os.Remove(third)) // It must be empty.
-
-	small, last := t.TempDir(), t.TempDir()
-	check(t, os.WriteFile(filepath.Join(small, "step"), nil, 0o600), s.SaveCheckpoint(ctx, as(third), small, grant.MiB, nil))
-	from, err := s.RestoreCheckpoint(ctx, as(last), last, os.Getuid(), os.Getgid())
-	check(t, err, s.ReleaseCheckpoint(ctx, as(last)), s.KeepMark(ctx, as(last), from, func() bool { return true }), s.DiscardCheckpoint(ctx, as(last)))
+	has := func(want bool, when string) {
+		if got, err := s.HasCheckpoint(ctx, "task"); got != want || err != nil {
+			t.Errorf("%s, it has something: %v, %v", when, got, err)
+		}
+	}
+	check(t, s.DiscardCheckpoint(ctx, next.Attempt))
+	has(false, "after a success")
+	third := begin(t, s, "task", "third", t.TempDir())
+	check(t, third.save(t, s), s.ReleaseCheckpoint(ctx, begin(t, s, "task", "fourth", t.TempDir()).Attempt))
+	if has(true, "after a failure"); third.found != "" {
+		t.Errorf("after a success, an attempt began at %q", third.found)
+	}
+	check(t, s.DeleteCheckpoint(ctx, "task"))
+	has(false, "after a deletion")
 }
 
 func TestAStoreOfRelease020Opens(t *testing.T) {
 	dir, restored := t.TempDir(), t.TempDir()
 	check(t, os.CopyFS(dir, os.DirFS("testdata/0.2.0")))
 	s := open(t, dir)
-	_, err := s.RestoreCheckpoint(t.Context(), store.Attempt{Key: "task", ID: "b"}, restored, os.Getuid(), os.Getgid())
-	check(t, err)
+	begin(t, s, "task", "b", restored)
 	state, _ := os.ReadFile(filepath.Join(restored, "state"))
 	start, stdout, _ := readAll(t, s, container.Output{})
 	_, file, _ := readAll(t, s, container.Output{File: "out/result"})
 	if got := fmt.Sprintf("%s %d %s %s", state, start, stdout, file); got != "step-7 5 hello 42" {
 		t.Errorf("got %q", got)
+	}
+}
+
+// That release spelled out holes and second names if they fitted scratch space, and otherwise left them out.
+func TestTheCheckpointsOfRelease030Open(t *testing.T) {
+	dir := t.TempDir()
+	check(t, os.CopyFS(dir, os.DirFS("testdata/0.3.0")))
+	want := append(make([]byte, 12<<10), "end"...)
+	for _, key := range []string{"spelled-out", "compact"} {
+		for _, id := range []container.ID{"from-the-original", "from-the-copy"} {
+			s := open(t, dir)
+			r := begin(t, s, key, id, t.TempDir())
+			got, unread := os.ReadFile(filepath.Join(r.dir, "deep/latest"))
+			db, lost := os.Stat(filepath.Join(r.dir, "db"))
+			latest, err := os.Stat(filepath.Join(r.dir, "deep/latest"))
+			check(t, unread, lost, err, s.ReleaseCheckpoint(t.Context(), r.Attempt))
+			if r.found != "7" || !bytes.Equal(got, want) || !os.SameFile(db, latest) {
+				t.Errorf("%s, %s: step %q, and %d bytes with one inode: %v", key, id, r.found, len(got), os.SameFile(db, latest))
+			}
+		}
 	}
 }
 

@@ -36,8 +36,8 @@ const syncEvery = 16 << 20
 func (f folder) put(ctx context.Context, name string, r io.Reader, size int64, _ func()) error {
 	dir := filepath.Dir(f.path(name))
 	drafts := dir
-	if store.IsArchive(name) {
-		drafts = f.dropDrafts(name)
+	if store.IsShared(name) {
+		drafts = f.path(name) + ".drafts"
 		defer os.Remove(drafts) // It stays if another call has a draft there.
 	}
 	if err := f.makeFolder(drafts); err != nil {
@@ -64,14 +64,6 @@ func (f folder) put(ctx context.Context, name string, r io.Reader, size int64, _
 		return err
 	}
 	return syncFolder(dir)
-}
-
-// dropDrafts removes a checkpoint's drafts, and returns the folder for its next. A node has its draft before it last finds the
-// checkpoint to be its own. So however long it then stands still, it has nothing left to rename over a later attempt's.
-func (f folder) dropDrafts(name string) string {
-	drafts := f.path(name) + ".drafts"
-	_ = os.RemoveAll(drafts) // NFS keeps one that this machine has open, under a name that nobody will rename.
-	return drafts
 }
 
 // makeFolder makes the folders between f and dir, durably.
@@ -107,11 +99,20 @@ func (f folder) get(_ context.Context, name string, offset, length int64) (io.Re
 }
 
 func (f folder) delete(_ context.Context, name string) error {
-	if store.IsArchive(name) {
-		f.dropDrafts(name)
-	}
 	if err := os.Remove(f.path(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
+}
+
+func (f folder) list(_ context.Context, dir string) ([]string, error) {
+	entries, err := os.ReadDir(f.path(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, err
 }

@@ -1,16 +1,19 @@
 package bucket
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
-	"sync/atomic"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -19,17 +22,21 @@ import (
 )
 
 type s3 struct {
-	client         minio.Core
-	once           *minio.Client // It repeats no request.
+	client         *minio.Core
+	once           *minio.Core // It repeats no request.
 	bucket, prefix string
 	keys           *credentials.Credentials
-	plainUntil     atomic.Int64 // A mono.Time, until which uploads have no condition.
-	refusals       atomic.Int64 // Of conditions that held, since one was last taken.
 }
 
-const partSize = 16 << 20
+const (
+	partSize = 16 << 20
+	maxParts = 10_000 // Amazon's limit.
+	// quickTries is how often the client sends a request that fails for a passing reason, within about a second.
+	quickTries = 4
+)
 
-func openS3(u *url.URL) (*s3, error) {
+// openS3 takes a nil transport for the network.
+func openS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	query := u.Query()
 	for key := range query {
 		if key != "endpoint" && key != "region" && key != "credentials" {
@@ -54,18 +61,21 @@ func openS3(u *url.URL) (*s3, error) {
 	default:
 		return nil, errors.New("credentials must be role, or be left out")
 	}
-	plain, err := minio.DefaultTransport(endpoint.Scheme == "https")
-	if err != nil {
-		return nil, err
+	if transport == nil {
+		network, err := minio.DefaultTransport(endpoint.Scheme == "https")
+		if err != nil {
+			return nil, err
+		}
+		network.ResponseHeaderTimeout, transport = 0, network // The watch bounds silence.
 	}
-	connect := func(tries int) (*minio.Client, error) {
-		return minio.New(endpoint.Host, &minio.Options{
-			Creds: keys, Secure: endpoint.Scheme == "https", Region: query.Get("region"), Transport: fencing{plain}, MaxRetries: tries,
+	connect := func(tries int) (*minio.Core, error) {
+		return minio.NewCore(endpoint.Host, &minio.Options{
+			Creds: keys, Secure: endpoint.Scheme == "https", Region: query.Get("region"), Transport: replies{transport}, MaxRetries: tries,
 		})
 	}
-	client, unmade := connect(3)
+	client, unmade := connect(quickTries)
 	once, err := connect(1)
-	return &s3{client: minio.Core{Client: client}, once: once, bucket: u.Host, prefix: strings.Trim(u.Path, "/"), keys: keys}, cmp.Or(unmade, err)
+	return &s3{client: client, once: once, bucket: u.Host, prefix: strings.Trim(u.Path, "/"), keys: keys}, cmp.Or(unmade, err)
 }
 
 // explain adds to a refusal what the server can't know: that the client found no keys, and went on without.
@@ -79,17 +89,81 @@ func (s *s3) explain(err error) error {
 	return err
 }
 
+func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
+
+// put holds each request's body in memory, so that it can be sent again. PutObject's own upload in parts would begin anew
+// after one part that failed, and sends any object to Google in one request.
 func (s *s3) put(ctx context.Context, name string, r io.Reader, size int64, moved func()) error {
-	upload := func(ctx context.Context, r io.Reader) error {
-		_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), r, size, minio.PutObjectOptions{NumThreads: 1, Progress: progress(moved)})
+	ctx = context.WithValue(ctx, movedKey{}, moved)
+	if size > partSize {
+		return s.explain(s.putInParts(ctx, s.key(name), r, size, moved))
+	}
+	body := make([]byte, size)
+	if err := fill(body, r); err != nil {
 		return err
 	}
-	if store.IsArchive(name) {
-		return s.explain(s.fenced(ctx, name, r, size, upload))
-	}
-	return s.explain(upload(ctx, r))
+	return s.explain(insist(ctx, moved, func() error {
+		_, err := s.client.PutObject(ctx, s.bucket, s.key(name), sending(body, moved), size, "", "", minio.PutObjectOptions{})
+		return err
+	}))
 }
 
+func (s *s3) putInParts(ctx context.Context, key string, r io.Reader, size int64, moved func()) (err error) {
+	var upload string
+	err = insist(ctx, moved, func() (err error) {
+		upload, err = s.client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil { // S3 charges for the parts until then. It needs s3:AbortMultipartUpload.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+			defer cancel()
+			_ = s.client.AbortMultipartUpload(ctx, s.bucket, key, upload)
+		}
+	}()
+	var parts []minio.CompletePart
+	buffer := make([]byte, max(partSize, size/maxParts+1))
+	for left := size; left > 0; left -= int64(len(buffer)) {
+		body, number := buffer[:min(left, int64(len(buffer)))], len(parts)+1
+		if err := fill(body, r); err != nil {
+			return err
+		}
+		var part minio.ObjectPart
+		err := insist(ctx, moved, func() (err error) {
+			part, err = s.client.PutObjectPart(ctx, s.bucket, key, upload, number, sending(body, moved), int64(len(body)), minio.PutObjectPartOptions{})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		parts = append(parts, minio.CompletePart{PartNumber: number, ETag: part.ETag})
+	}
+	defer excuseSilence(ctx, moved)()
+	return insist(ctx, moved, func() error {
+		_, err := s.client.CompleteMultipartUpload(ctx, s.bucket, key, upload, parts, minio.PutObjectOptions{})
+		return err
+	})
+}
+
+func fill(body []byte, r io.Reader) error {
+	_, err := io.ReadFull(r, body)
+	return err
+}
+
+// sending can seek, without which the client sends a body only once.
+func sending(body []byte, moved func()) io.ReadSeeker {
+	r := bytes.NewReader(body)
+	return struct {
+		io.Reader
+		io.Seeker
+	}{io.TeeReader(r, progress(moved)), r}
+}
+
+// get takes an object for missing only on the store's own word. The client gives NoSuchKey for any 404 that has no XML in it, such
+// as a proxy's. Some proxies strip the store's XML, so a listing decides.
 func (s *s3) get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	var options minio.GetObjectOptions
 	if length > 0 {
@@ -97,14 +171,56 @@ func (s *s3) get(ctx context.Context, name string, offset, length int64) (io.Rea
 			return nil, err
 		}
 	}
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.prefix, name), options)
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, fs.ErrNotExist
+	for range quickTries {
+		body, _, _, err := s.client.GetObject(ctx, s.bucket, s.key(name), options)
+		switch reply := minio.ToErrorResponse(err); {
+		case reply.Code != minio.NoSuchKey:
+			return body, s.explain(err)
+		case fromTheStore(reply):
+			return nil, fs.ErrNotExist
+		}
+		keys, err := s.keysFrom(ctx, s.key(name))
+		if err != nil {
+			return nil, fmt.Errorf("reading %s gave a 404 that is not S3's, and listing it failed: %w", name, err)
+		}
+		if !slices.Contains(keys, s.key(name)) {
+			return nil, fs.ErrNotExist
+		}
 	}
-	return body, s.explain(err)
+	return nil, fmt.Errorf("the store lists %s, but reading it gives a 404 that is not S3's; is a proxy in the way?", name)
 }
 
-// delete is sent once. If only its answer was lost, a second would remove what has been put there since.
+// delete takes what S3 servers send for success: Amazon 204, some 200, and Google 404 if the object is missing.
+// A proxy's 404 passes too. That can only leave garbage, which the deletion of a checkpoint looks for afterwards.
 func (s *s3) delete(ctx context.Context, name string) error {
-	return s.explain(s.once.RemoveObject(ctx, s.bucket, path.Join(s.prefix, name), minio.RemoveObjectOptions{}))
+	client := s.client
+	if store.IsShared(name) { // If only the answer was lost, a second request would remove what has been put there since.
+		client = s.once
+	}
+	err := client.RemoveObject(ctx, s.bucket, s.key(name), minio.RemoveObjectOptions{})
+	if reply := minio.ToErrorResponse(err); reply.Code == minio.NoSuchKey || reply.StatusCode/100 == http.StatusOK/100 && !fromTheStore(reply) {
+		return nil
+	}
+	return s.explain(err)
+}
+
+func (s *s3) list(ctx context.Context, dir string) ([]string, error) {
+	keys, err := s.keysFrom(ctx, s.key(dir)+"/")
+	var names []string
+	for _, key := range keys {
+		if !strings.HasSuffix(key, "/") { // A folder, which some servers and tools keep as an object.
+			names = append(names, path.Base(key))
+		}
+	}
+	return names, err
+}
+
+func (s *s3) keysFrom(ctx context.Context, prefix string) (keys []string, _ error) {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, FetchOwner: new(false)}) {
+		if object.Err != nil {
+			return nil, s.explain(object.Err)
+		}
+		keys = append(keys, object.Key)
+	}
+	return keys, ctx.Err() // The client ends a listing early, with no error, once ctx has ended.
 }

@@ -19,25 +19,27 @@ type medium interface {
 	put(ctx context.Context, name string, r io.Reader, size int64, moved func()) error
 	get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 	delete(ctx context.Context, name string) error
+	list(ctx context.Context, dir string) ([]string, error)
 }
 
 const (
 	// mostCalls bounds the calls under way. One that hangs in the kernel keeps a thread.
 	mostCalls = 512
-	// mostLarge bounds the uploads of at least partSize, since each takes a buffer of that size.
-	mostLarge = 2
+	// mostBuffered bounds the memory of the uploads to S3. Those of up to smallUpload don't count, so that a beat waits for none.
+	mostBuffered, smallUpload = 2 * partSize, 64 << 10
 )
 
 // watched is the Bucket on a medium. It bounds silence, and not the length of a call, which depends on its size.
 type watched struct {
-	medium       medium
-	silence      time.Duration
-	calls, large *semaphore.Weighted
-	moves        *atomic.Uint64 // Rises whenever an upload moves.
+	medium         medium
+	silence        time.Duration
+	calls, buffers *semaphore.Weighted
+	moves          *atomic.Uint64 // Rises whenever an upload moves.
 }
 
-func watch(m medium, large int64) watched {
-	return watched{m, store.Silence, semaphore.NewWeighted(mostCalls), semaphore.NewWeighted(large), new(atomic.Uint64)}
+// watch lets uploads hold so many bytes at once. Each counts for its size, up to partSize.
+func watch(m medium, buffered int64) watched {
+	return watched{m, store.Silence, semaphore.NewWeighted(mostCalls), semaphore.NewWeighted(buffered), new(atomic.Uint64)}
 }
 
 // call leaves f behind, with its context ended, once it has moved nothing for too long.
@@ -65,11 +67,11 @@ func (w watched) call(ctx context.Context, f func(ctx context.Context, moved fun
 }
 
 // awaitTurn waits for as long as the uploads ahead move. Otherwise each would wait out the silence of all before it.
-func (w watched) awaitTurn(ctx context.Context) error {
+func (w watched) awaitTurn(ctx context.Context, buffer int64) error {
 	for {
 		before := w.moves.Load()
 		waiting, cancel := context.WithTimeout(ctx, w.silence)
-		err := w.large.Acquire(waiting, 1)
+		err := w.buffers.Acquire(waiting, buffer)
 		switch cancel(); {
 		case err == nil || ctx.Err() != nil:
 			return err
@@ -80,11 +82,11 @@ func (w watched) awaitTurn(ctx context.Context) error {
 }
 
 func (w watched) Put(ctx context.Context, name string, r io.Reader, size int64) error {
-	if size >= partSize {
-		if err := w.awaitTurn(ctx); err != nil {
+	if buffer := min(size, partSize); buffer > smallUpload {
+		if err := w.awaitTurn(ctx, buffer); err != nil {
 			return err
 		}
-		defer w.large.Release(1)
+		defer w.buffers.Release(buffer)
 	}
 	return w.call(ctx, func(ctx context.Context, moved func()) error {
 		count := func() {
@@ -119,17 +121,28 @@ func (w watched) Delete(ctx context.Context, name string) error {
 	return w.call(ctx, func(ctx context.Context, _ func()) error { return w.medium.delete(ctx, name) })
 }
 
+func (w watched) List(ctx context.Context, dir string) ([]string, error) {
+	listed := make(chan []string, 1) // A call that is left behind may still finish.
+	err := w.call(ctx, func(ctx context.Context, _ func()) error {
+		names, err := w.medium.list(ctx, dir)
+		listed <- names
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return <-listed, nil
+}
+
 type readCloser struct {
 	io.Reader
 	io.Closer
 }
 
-// progress is called for each piece that passes. S3's client reads from it, and all else writes to it.
+// progress is called for each piece that is written to it.
 type progress func()
 
 func (p progress) Write(b []byte) (int, error) {
 	p()
 	return len(b), nil
 }
-
-func (p progress) Read(b []byte) (int, error) { return p.Write(b) }

@@ -39,6 +39,11 @@ func (s sluggish) delete(context.Context, string) error {
 	return nil
 }
 
+func (s sluggish) list(context.Context, string) ([]string, error) {
+	time.Sleep(s.perByte)
+	return nil, nil
+}
+
 func TestASilentCallIsGivenUpAndASlowOneIsNot(t *testing.T) {
 	for perByte, want := range map[time.Duration]error{store.Silence - time.Second: nil, time.Hour: store.ErrSilent} {
 		synctest.Test(t, func(t *testing.T) {
@@ -46,6 +51,10 @@ func TestASilentCallIsGivenUpAndASlowOneIsNot(t *testing.T) {
 			for name, call := range map[string]func() error{
 				"put":    func() error { return b.Put(t.Context(), "a", strings.NewReader(strings.Repeat("x", 100)), 100) },
 				"delete": func() error { return b.Delete(t.Context(), "a") },
+				"list": func() error {
+					_, err := b.List(t.Context(), "a")
+					return err
+				},
 				"get": func() error {
 					r, err := b.Get(t.Context(), "a", 0, 0)
 					if err == nil {
@@ -84,7 +93,7 @@ func (hung) put(ctx context.Context, _ string, _ io.Reader, _ int64, _ func()) e
 func TestLargeUploadsWaitInLineOnlyWhileTheStoreMoves(t *testing.T) {
 	for m, want := range map[medium]error{hung{}: store.ErrSilent, sluggish{store.Silence / 2}: nil} {
 		synctest.Test(t, func(t *testing.T) {
-			b, began := watch(m, 1), time.Now()
+			b, began := watch(m, partSize), time.Now()
 			var uploads sync.WaitGroup
 			for range 8 {
 				uploads.Go(func() {
@@ -97,5 +106,16 @@ func TestLargeUploadsWaitInLineOnlyWhileTheStoreMoves(t *testing.T) {
 				t.Errorf("the last gave up after %v", time.Since(began))
 			}
 		})
+	}
+}
+
+// An attempt of 0.3.0 removes those drafts when it saves, or deletes the checkpoint.
+func TestAWriteOfASharedObjectFailsOnceItsDraftsHaveBeenRemoved(t *testing.T) {
+	const name = "v1/checkpoints/task.tar"
+	f := folder(t.TempDir())
+	overtaken := io.TeeReader(strings.NewReader("late"), progress(func() { _ = os.RemoveAll(f.path(name) + ".drafts") }))
+	err := f.put(t.Context(), name, overtaken, 4, nil)
+	if _, missing := os.Stat(f.path(name)); err == nil || missing == nil {
+		t.Errorf("it gave %v, and its file %v", err, missing)
 	}
 }

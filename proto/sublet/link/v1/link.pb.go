@@ -10,12 +10,14 @@
 package linkv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
-	v1 "sublet.example/sublet/proto/sublet/v1"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	v1 "sublet.example/sublet/proto/sublet/v1"
 )
 
 const (
@@ -41,6 +43,7 @@ type Frame struct {
 	//	*Frame_Warning
 	//	*Frame_StoreSeen
 	//	*Frame_Revoked
+	//	*Frame_DeleteCheckpoints
 	Kind          isFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -182,6 +185,15 @@ func (x *Frame) GetRevoked() *Revoked {
 	return nil
 }
 
+func (x *Frame) GetDeleteCheckpoints() *DeleteCheckpoints {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_DeleteCheckpoints); ok {
+			return x.DeleteCheckpoints
+		}
+	}
+	return nil
+}
+
 type isFrame_Kind interface {
 	isFrame_Kind()
 }
@@ -230,6 +242,10 @@ type Frame_Revoked struct {
 	Revoked *Revoked `protobuf:"bytes,15,opt,name=revoked,proto3,oneof"`
 }
 
+type Frame_DeleteCheckpoints struct {
+	DeleteCheckpoints *DeleteCheckpoints `protobuf:"bytes,40,opt,name=delete_checkpoints,json=deleteCheckpoints,proto3,oneof"`
+}
+
 func (*Frame_Hello) isFrame_Kind() {}
 
 func (*Frame_Welcome) isFrame_Kind() {}
@@ -251,6 +267,8 @@ func (*Frame_Warning) isFrame_Kind() {}
 func (*Frame_StoreSeen) isFrame_Kind() {}
 
 func (*Frame_Revoked) isFrame_Kind() {}
+
+func (*Frame_DeleteCheckpoints) isFrame_Kind() {}
 
 type Hello struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -730,6 +748,50 @@ func (x *StoreSeen) GetStandIn() []byte {
 	return nil
 }
 
+type DeleteCheckpoints struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteCheckpoints) Reset() {
+	*x = DeleteCheckpoints{}
+	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteCheckpoints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteCheckpoints) ProtoMessage() {}
+
+func (x *DeleteCheckpoints) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteCheckpoints.ProtoReflect.Descriptor instead.
+func (*DeleteCheckpoints) Descriptor() ([]byte, []int) {
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DeleteCheckpoints) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type Revoked struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Serials       string                 `protobuf:"bytes,1,opt,name=serials,proto3" json:"serials,omitempty"`
@@ -739,7 +801,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +813,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +826,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{7}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Revoked) GetSerials() string {
@@ -783,7 +845,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +857,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +870,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{8}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Move) GetTo() string {
@@ -843,7 +905,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +917,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +930,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -979,7 +1041,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1053,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1066,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Held) GetId() string {
@@ -1031,7 +1093,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1105,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1118,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Answer) GetId() string {
@@ -1083,7 +1145,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1157,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1170,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ended) GetId() string {
@@ -1136,7 +1198,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1210,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1223,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Version) GetCluster() uint64 {
@@ -1211,7 +1273,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1285,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1298,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Order) GetVersion() *Version {
@@ -1369,7 +1431,7 @@ type Due struct {
 
 func (x *Due) Reset() {
 	*x = Due{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1443,7 @@ func (x *Due) String() string {
 func (*Due) ProtoMessage() {}
 
 func (x *Due) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1456,7 @@ func (x *Due) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Due.ProtoReflect.Descriptor instead.
 func (*Due) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{15}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Due) GetId() string {
@@ -1429,7 +1491,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1503,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1516,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{16}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Start) GetId() string {
@@ -1491,7 +1553,7 @@ type LogQuery struct {
 
 func (x *LogQuery) Reset() {
 	*x = LogQuery{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1565,7 @@ func (x *LogQuery) String() string {
 func (*LogQuery) ProtoMessage() {}
 
 func (x *LogQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1578,7 @@ func (x *LogQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuery.ProtoReflect.Descriptor instead.
 func (*LogQuery) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{17}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogQuery) GetTag() uint64 {
@@ -1569,7 +1631,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[18]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1643,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[18]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1656,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{18}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogChunk) GetTag() uint64 {
@@ -1650,7 +1712,7 @@ var File_sublet_link_v1_link_proto protoreflect.FileDescriptor
 
 const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\xc7\x04\n" +
+	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\x9b\x05\n" +
 	"\x05Frame\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x15.sublet.link.v1.HelloH\x00R\x05hello\x123\n" +
 	"\awelcome\x18\x02 \x01(\v2\x17.sublet.link.v1.WelcomeH\x00R\awelcome\x120\n" +
@@ -1663,7 +1725,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\awarning\x18\t \x01(\v2\x17.sublet.link.v1.WarningH\x00R\awarning\x12:\n" +
 	"\n" +
 	"store_seen\x18\x0e \x01(\v2\x19.sublet.link.v1.StoreSeenH\x00R\tstoreSeen\x123\n" +
-	"\arevoked\x18\x0f \x01(\v2\x17.sublet.link.v1.RevokedH\x00R\arevokedB\x06\n" +
+	"\arevoked\x18\x0f \x01(\v2\x17.sublet.link.v1.RevokedH\x00R\arevoked\x12R\n" +
+	"\x12delete_checkpoints\x18( \x01(\v2!.sublet.link.v1.DeleteCheckpointsH\x00R\x11deleteCheckpointsB\x06\n" +
 	"\x04kind\"\xce\x04\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1708,7 +1771,9 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\tunix_time\x18\b \x01(\x03R\bunixTime\"6\n" +
 	"\tStoreSeen\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
-	"\bstand_in\x18\x02 \x01(\fR\astandIn\"#\n" +
+	"\bstand_in\x18\x02 \x01(\fR\astandIn\"'\n" +
+	"\x11DeleteCheckpoints\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\"#\n" +
 	"\aRevoked\x12\x18\n" +
 	"\aserials\x18\x01 \x01(\tR\aserials\"\x16\n" +
 	"\x04Move\x12\x0e\n" +
@@ -1799,70 +1864,72 @@ func file_sublet_link_v1_link_proto_rawDescGZIP() []byte {
 	return file_sublet_link_v1_link_proto_rawDescData
 }
 
-var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_sublet_link_v1_link_proto_goTypes = []any{
-	(*Frame)(nil),        // 0: sublet.link.v1.Frame
-	(*Hello)(nil),        // 1: sublet.link.v1.Hello
-	(*Stamp)(nil),        // 2: sublet.link.v1.Stamp
-	(*Spare)(nil),        // 3: sublet.link.v1.Spare
-	(*Warning)(nil),      // 4: sublet.link.v1.Warning
-	(*Welcome)(nil),      // 5: sublet.link.v1.Welcome
-	(*StoreSeen)(nil),    // 6: sublet.link.v1.StoreSeen
-	(*Revoked)(nil),      // 7: sublet.link.v1.Revoked
-	(*Move)(nil),         // 8: sublet.link.v1.Move
-	(*Report)(nil),       // 9: sublet.link.v1.Report
-	(*Held)(nil),         // 10: sublet.link.v1.Held
-	(*Answer)(nil),       // 11: sublet.link.v1.Answer
-	(*Ended)(nil),        // 12: sublet.link.v1.Ended
-	(*Version)(nil),      // 13: sublet.link.v1.Version
-	(*Order)(nil),        // 14: sublet.link.v1.Order
-	(*Due)(nil),          // 15: sublet.link.v1.Due
-	(*Start)(nil),        // 16: sublet.link.v1.Start
-	(*LogQuery)(nil),     // 17: sublet.link.v1.LogQuery
-	(*LogChunk)(nil),     // 18: sublet.link.v1.LogChunk
-	nil,                  // 19: sublet.link.v1.Hello.LabelsEntry
-	(*v1.Resources)(nil), // 20: sublet.v1.Resources
-	(v1.Refusal)(0),      // 21: sublet.v1.Refusal
-	(*v1.End)(nil),       // 22: sublet.v1.End
-	(v1.Reason)(0),       // 23: sublet.v1.Reason
-	(*v1.Spec)(nil),      // 24: sublet.v1.Spec
+	(*Frame)(nil),             // 0: sublet.link.v1.Frame
+	(*Hello)(nil),             // 1: sublet.link.v1.Hello
+	(*Stamp)(nil),             // 2: sublet.link.v1.Stamp
+	(*Spare)(nil),             // 3: sublet.link.v1.Spare
+	(*Warning)(nil),           // 4: sublet.link.v1.Warning
+	(*Welcome)(nil),           // 5: sublet.link.v1.Welcome
+	(*StoreSeen)(nil),         // 6: sublet.link.v1.StoreSeen
+	(*DeleteCheckpoints)(nil), // 7: sublet.link.v1.DeleteCheckpoints
+	(*Revoked)(nil),           // 8: sublet.link.v1.Revoked
+	(*Move)(nil),              // 9: sublet.link.v1.Move
+	(*Report)(nil),            // 10: sublet.link.v1.Report
+	(*Held)(nil),              // 11: sublet.link.v1.Held
+	(*Answer)(nil),            // 12: sublet.link.v1.Answer
+	(*Ended)(nil),             // 13: sublet.link.v1.Ended
+	(*Version)(nil),           // 14: sublet.link.v1.Version
+	(*Order)(nil),             // 15: sublet.link.v1.Order
+	(*Due)(nil),               // 16: sublet.link.v1.Due
+	(*Start)(nil),             // 17: sublet.link.v1.Start
+	(*LogQuery)(nil),          // 18: sublet.link.v1.LogQuery
+	(*LogChunk)(nil),          // 19: sublet.link.v1.LogChunk
+	nil,                       // 20: sublet.link.v1.Hello.LabelsEntry
+	(*v1.Resources)(nil),      // 21: sublet.v1.Resources
+	(v1.Refusal)(0),           // 22: sublet.v1.Refusal
+	(*v1.End)(nil),            // 23: sublet.v1.End
+	(v1.Reason)(0),            // 24: sublet.v1.Reason
+	(*v1.Spec)(nil),           // 25: sublet.v1.Spec
 }
 var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	1,  // 0: sublet.link.v1.Frame.hello:type_name -> sublet.link.v1.Hello
 	5,  // 1: sublet.link.v1.Frame.welcome:type_name -> sublet.link.v1.Welcome
-	9,  // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
-	14, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
-	8,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
-	17, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
-	18, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
+	10, // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
+	15, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
+	9,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
+	18, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
+	19, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
 	3,  // 7: sublet.link.v1.Frame.spare:type_name -> sublet.link.v1.Spare
 	4,  // 8: sublet.link.v1.Frame.warning:type_name -> sublet.link.v1.Warning
 	6,  // 9: sublet.link.v1.Frame.store_seen:type_name -> sublet.link.v1.StoreSeen
-	7,  // 10: sublet.link.v1.Frame.revoked:type_name -> sublet.link.v1.Revoked
-	19, // 11: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
-	20, // 12: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
-	2,  // 13: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
-	2,  // 14: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
-	10, // 15: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
-	11, // 16: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
-	12, // 17: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
-	20, // 18: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
-	21, // 19: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	22, // 20: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
-	13, // 21: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
-	20, // 22: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
-	20, // 23: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
-	16, // 24: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
-	2,  // 25: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
-	15, // 26: sublet.link.v1.Order.due:type_name -> sublet.link.v1.Due
-	23, // 27: sublet.link.v1.Due.reason:type_name -> sublet.v1.Reason
-	13, // 28: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
-	24, // 29: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	8,  // 10: sublet.link.v1.Frame.revoked:type_name -> sublet.link.v1.Revoked
+	7,  // 11: sublet.link.v1.Frame.delete_checkpoints:type_name -> sublet.link.v1.DeleteCheckpoints
+	20, // 12: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
+	21, // 13: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
+	2,  // 14: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
+	2,  // 15: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
+	11, // 16: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
+	12, // 17: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
+	13, // 18: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
+	21, // 19: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
+	22, // 20: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
+	23, // 21: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
+	14, // 22: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
+	21, // 23: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
+	21, // 24: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
+	17, // 25: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
+	2,  // 26: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
+	16, // 27: sublet.link.v1.Order.due:type_name -> sublet.link.v1.Due
+	24, // 28: sublet.link.v1.Due.reason:type_name -> sublet.v1.Reason
+	14, // 29: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
+	25, // 30: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_sublet_link_v1_link_proto_init() }
@@ -1882,6 +1949,7 @@ func file_sublet_link_v1_link_proto_init() {
 		(*Frame_Warning)(nil),
 		(*Frame_StoreSeen)(nil),
 		(*Frame_Revoked)(nil),
+		(*Frame_DeleteCheckpoints)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1889,7 +1957,7 @@ func file_sublet_link_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_link_v1_link_proto_rawDesc), len(file_sublet_link_v1_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

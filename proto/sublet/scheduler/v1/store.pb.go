@@ -9,12 +9,14 @@
 package schedulerv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
-	v1 "sublet.example/sublet/proto/sublet/v1"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	v1 "sublet.example/sublet/proto/sublet/v1"
 )
 
 const (
@@ -608,10 +610,12 @@ type Change struct {
 	// To be added to the stored sums.
 	Usage []*UsageRow `protobuf:"bytes,6,rep,name=usage,proto3" json:"usage,omitempty"`
 	// Set if they have changed.
-	Teams         *Teams        `protobuf:"bytes,7,opt,name=teams,proto3" json:"teams,omitempty"`
-	Outputs       []*KeptOutput `protobuf:"bytes,8,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Teams   *Teams        `protobuf:"bytes,7,opt,name=teams,proto3" json:"teams,omitempty"`
+	Outputs []*KeptOutput `protobuf:"bytes,8,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	// Final tasks whose checkpoints are now gone from the store.
+	DeletedCheckpoints []uint64 `protobuf:"varint,40,rep,packed,name=deleted_checkpoints,json=deletedCheckpoints,proto3" json:"deleted_checkpoints,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -696,6 +700,13 @@ func (x *Change) GetTeams() *Teams {
 func (x *Change) GetOutputs() []*KeptOutput {
 	if x != nil {
 		return x.Outputs
+	}
+	return nil
+}
+
+func (x *Change) GetDeletedCheckpoints() []uint64 {
+	if x != nil {
+		return x.DeletedCheckpoints
 	}
 	return nil
 }
@@ -1037,8 +1048,12 @@ type Row struct {
 	// The wait that another early kill would bring.
 	NextBackoffMicros int64 `protobuf:"varint,26,opt,name=next_backoff_micros,json=nextBackoffMicros,proto3" json:"next_backoff_micros,omitempty"`
 	// Exits whose output its node had dropped, and ends by a signal that Sublet did not send.
-	Dropped       uint32 `protobuf:"varint,27,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	Signalled     uint32 `protobuf:"varint,28,opt,name=signalled,proto3" json:"signalled,omitempty"`
+	Dropped   uint32 `protobuf:"varint,27,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Signalled uint32 `protobuf:"varint,28,opt,name=signalled,proto3" json:"signalled,omitempty"`
+	// Its newest container that may have saved a checkpoint which 0.3.0 can't read.
+	CheckpointSaver string `protobuf:"bytes,40,opt,name=checkpoint_saver,json=checkpointSaver,proto3" json:"checkpoint_saver,omitempty"`
+	// A node may have stored a checkpoint for it.
+	Checkpointed  bool `protobuf:"varint,41,opt,name=checkpointed,proto3" json:"checkpointed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1282,20 @@ func (x *Row) GetSignalled() uint32 {
 		return x.Signalled
 	}
 	return 0
+}
+
+func (x *Row) GetCheckpointSaver() string {
+	if x != nil {
+		return x.CheckpointSaver
+	}
+	return ""
+}
+
+func (x *Row) GetCheckpointed() bool {
+	if x != nil {
+		return x.Checkpointed
+	}
+	return false
 }
 
 // A key, and the task that it names.
@@ -1626,7 +1655,7 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x03cut\x18\x05 \x01(\bR\x03cut\".\n" +
 	"\bAddition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04spec\x18\x02 \x01(\fR\x04spec\"\xf1\x02\n" +
+	"\x04spec\x18\x02 \x01(\fR\x04spec\"\xa2\x03\n" +
 	"\x06Change\x129\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1d.sublet.scheduler.v1.ProgressR\bprogress\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12/\n" +
@@ -1635,7 +1664,8 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x04jobs\x18\x05 \x03(\v2\x1b.sublet.scheduler.v1.JobRowR\x04jobs\x123\n" +
 	"\x05usage\x18\x06 \x03(\v2\x1d.sublet.scheduler.v1.UsageRowR\x05usage\x120\n" +
 	"\x05teams\x18\a \x01(\v2\x1a.sublet.scheduler.v1.TeamsR\x05teams\x129\n" +
-	"\aoutputs\x18\b \x03(\v2\x1f.sublet.scheduler.v1.KeptOutputR\aoutputs\"\xd0\x01\n" +
+	"\aoutputs\x18\b \x03(\v2\x1f.sublet.scheduler.v1.KeptOutputR\aoutputs\x12/\n" +
+	"\x13deleted_checkpoints\x18( \x03(\x04R\x12deletedCheckpoints\"\xd0\x01\n" +
 	"\x06JobRow\x12*\n" +
 	"\x03job\x18\x01 \x01(\v2\x18.sublet.scheduler.v1.JobR\x03job\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x1d\n" +
@@ -1663,7 +1693,7 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"gap_micros\x18\x05 \x01(\x03R\tgapMicros\x12\x18\n" +
 	"\avouched\x18\x06 \x01(\x04R\avouched\x12\x18\n" +
-	"\asession\x18\a \x01(\x04R\asession\"\xa6\x06\n" +
+	"\asession\x18\a \x01(\x04R\asession\"\xf5\x06\n" +
 	"\x03Row\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
@@ -1699,7 +1729,9 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x0ecounted_before\x18\x19 \x01(\tR\rcountedBefore\x12.\n" +
 	"\x13next_backoff_micros\x18\x1a \x01(\x03R\x11nextBackoffMicros\x12\x18\n" +
 	"\adropped\x18\x1b \x01(\rR\adropped\x12\x1c\n" +
-	"\tsignalled\x18\x1c \x01(\rR\tsignalled\"X\n" +
+	"\tsignalled\x18\x1c \x01(\rR\tsignalled\x12)\n" +
+	"\x10checkpoint_saver\x18( \x01(\tR\x0fcheckpointSaver\x12\"\n" +
+	"\fcheckpointed\x18) \x01(\bR\fcheckpointed\"X\n" +
 	"\x06KeyRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x10\n" +

@@ -12,11 +12,13 @@
 package subletv1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
 	v1 "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -81,6 +83,9 @@ const (
 	// SchedulerServiceReadLogsProcedure is the fully-qualified name of the SchedulerService's ReadLogs
 	// RPC.
 	SchedulerServiceReadLogsProcedure = "/sublet.v1.SchedulerService/ReadLogs"
+	// SchedulerServiceDeleteCheckpointsProcedure is the fully-qualified name of the SchedulerService's
+	// DeleteCheckpoints RPC.
+	SchedulerServiceDeleteCheckpointsProcedure = "/sublet.v1.SchedulerService/DeleteCheckpoints"
 )
 
 // SchedulerServiceClient is a client for the sublet.v1.SchedulerService service.
@@ -116,6 +121,8 @@ type SchedulerServiceClient interface {
 	ListContainers(context.Context, *v1.ListContainersRequest) (*v1.ListContainersResponse, error)
 	// Returns a piece of a container's output, from the store or its node. Output may hold secrets, so viewers can't call this.
 	ReadLogs(context.Context, *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error)
+	// Has a node delete the checkpoints of tasks that will never run again. Repeat it until none is pending.
+	DeleteCheckpoints(context.Context, *v1.DeleteCheckpointsRequest) (*v1.DeleteCheckpointsResponse, error)
 }
 
 // NewSchedulerServiceClient constructs a client for the sublet.v1.SchedulerService service. By
@@ -219,6 +226,13 @@ func NewSchedulerServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		deleteCheckpoints: connect.NewClient[v1.DeleteCheckpointsRequest, v1.DeleteCheckpointsResponse](
+			httpClient,
+			baseURL+SchedulerServiceDeleteCheckpointsProcedure,
+			connect.WithSchema(schedulerServiceMethods.ByName("DeleteCheckpoints")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -238,6 +252,7 @@ type schedulerServiceClient struct {
 	getContainer      *connect.Client[v1.GetContainerRequest, v1.GetContainerResponse]
 	listContainers    *connect.Client[v1.ListContainersRequest, v1.ListContainersResponse]
 	readLogs          *connect.Client[v1.ReadLogsRequest, v1.ReadLogsResponse]
+	deleteCheckpoints *connect.Client[v1.DeleteCheckpointsRequest, v1.DeleteCheckpointsResponse]
 }
 
 // OpenSession calls sublet.v1.SchedulerService.OpenSession.
@@ -350,6 +365,15 @@ func (c *schedulerServiceClient) ReadLogs(ctx context.Context, req *v1.ReadLogsR
 	return nil, err
 }
 
+// DeleteCheckpoints calls sublet.v1.SchedulerService.DeleteCheckpoints.
+func (c *schedulerServiceClient) DeleteCheckpoints(ctx context.Context, req *v1.DeleteCheckpointsRequest) (*v1.DeleteCheckpointsResponse, error) {
+	response, err := c.deleteCheckpoints.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SchedulerServiceHandler is an implementation of the sublet.v1.SchedulerService service.
 type SchedulerServiceHandler interface {
 	// Takes hold of a pool, and fences its older session. Grants are made only while a session is alive.
@@ -383,6 +407,8 @@ type SchedulerServiceHandler interface {
 	ListContainers(context.Context, *v1.ListContainersRequest) (*v1.ListContainersResponse, error)
 	// Returns a piece of a container's output, from the store or its node. Output may hold secrets, so viewers can't call this.
 	ReadLogs(context.Context, *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error)
+	// Has a node delete the checkpoints of tasks that will never run again. Repeat it until none is pending.
+	DeleteCheckpoints(context.Context, *v1.DeleteCheckpointsRequest) (*v1.DeleteCheckpointsResponse, error)
 }
 
 // NewSchedulerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -482,6 +508,13 @@ func NewSchedulerServiceHandler(svc SchedulerServiceHandler, opts ...connect.Han
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	schedulerServiceDeleteCheckpointsHandler := connect.NewUnaryHandlerSimple(
+		SchedulerServiceDeleteCheckpointsProcedure,
+		svc.DeleteCheckpoints,
+		connect.WithSchema(schedulerServiceMethods.ByName("DeleteCheckpoints")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sublet.v1.SchedulerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SchedulerServiceOpenSessionProcedure:
@@ -512,6 +545,8 @@ func NewSchedulerServiceHandler(svc SchedulerServiceHandler, opts ...connect.Han
 			schedulerServiceListContainersHandler.ServeHTTP(w, r)
 		case SchedulerServiceReadLogsProcedure:
 			schedulerServiceReadLogsHandler.ServeHTTP(w, r)
+		case SchedulerServiceDeleteCheckpointsProcedure:
+			schedulerServiceDeleteCheckpointsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -575,4 +610,8 @@ func (UnimplementedSchedulerServiceHandler) ListContainers(context.Context, *v1.
 
 func (UnimplementedSchedulerServiceHandler) ReadLogs(context.Context, *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.SchedulerService.ReadLogs is not implemented"))
+}
+
+func (UnimplementedSchedulerServiceHandler) DeleteCheckpoints(context.Context, *v1.DeleteCheckpointsRequest) (*v1.DeleteCheckpointsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.SchedulerService.DeleteCheckpoints is not implemented"))
 }

@@ -1,0 +1,95 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/link/wire"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+const (
+	// checkpointLooks is how many of a call's keys are looked up at once, and checkpointLooksFor is how long all may take.
+	// A key that has not been looked up by then counts as pending.
+	checkpointLooks    = 64
+	checkpointLooksFor = 5 * time.Second
+	// deleterChoice is the nodes from which one is drawn. Drawing from all would take a scan under the server's lock.
+	deleterChoice = 64
+)
+
+var errNoDeleter = connect.NewError(connect.CodeUnavailable, errors.New("only agents delete from the store, and this broker has none of 0.4.0 or later"))
+
+// DeleteCheckpoints needs no session: whoever may set a key can already delete its checkpoint, with a container that exits with 0.
+func (s schedulerAPI) DeleteCheckpoints(ctx context.Context, r *pb.DeleteCheckpointsRequest) (*pb.DeleteCheckpointsResponse, error) {
+	if err := apipb.CheckCheckpointKeys(r.GetKeys()); err != nil {
+		return nil, err
+	}
+	if s.opts.Store == nil {
+		return new(pb.DeleteCheckpointsResponse), nil
+	}
+	if fault := s.storeFault.Load(); fault == nil { // A mount that has failed has no checkpoints either.
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("this broker has yet to look at the store"))
+	} else if *fault != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, *fault)
+	}
+	pending := s.storedCheckpoints(ctx, r.GetKeys())
+	if len(pending) > 0 {
+		node := s.anyDeleter()
+		if node == nil {
+			return nil, errNoDeleter
+		}
+		node.conn.Send(wire.Message{DeleteCheckpoints: &link.DeleteCheckpoints{Keys: pending}})
+	}
+	return &pb.DeleteCheckpointsResponse{Pending: pending}, nil
+}
+
+// storedCheckpoints leaves out the keys of which the store surely has nothing.
+func (s *server) storedCheckpoints(ctx context.Context, keys []string) (stored []string) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointLooksFor)
+	defer cancel()
+	gone := make([]bool, len(keys))
+	var looks errgroup.Group
+	looks.SetLimit(checkpointLooks)
+	for i, key := range keys {
+		looks.Go(func() error {
+			has, err := s.opts.Store.HasCheckpoint(ctx, key)
+			gone[i] = err == nil && !has
+			return nil
+		})
+	}
+	_ = looks.Wait() // None fails.
+	for i, key := range keys {
+		if !gone[i] {
+			stored = append(stored, key)
+		}
+	}
+	return stored
+}
+
+// anyDeleter draws at random, so that one node that can't reach the store holds nothing up for long.
+func (s *server) anyDeleter() *agent {
+	var able []*agent
+	s.with(func(mono.Time) {
+		for node := range s.core.Nodes() {
+			if a, here := node.Conn.(*agent); here && node.Level >= grant.Level040 {
+				able = append(able, a)
+			}
+			if len(able) == deleterChoice {
+				return
+			}
+		}
+	})
+	if len(able) == 0 {
+		return nil
+	}
+	return able[rand.N(len(able))]
+}

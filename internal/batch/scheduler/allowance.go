@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/internal/batch/upstream"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
 )
@@ -49,6 +50,10 @@ func (a allowance) serve(next http.Handler, w http.ResponseWriter, r *http.Reque
 		return
 	}
 	defer a.calls.Release(1)
+	if r.URL.Path == upstream.InputPath {
+		next.ServeHTTP(w, r)
+		return
+	}
 	if r.URL.Path != schedulerv1connect.QueueServiceSubmitProcedure && r.URL.Path != schedulerv1connect.JobServiceSubmitJobProcedure {
 		http.MaxBytesHandler(next, smallBody).ServeHTTP(w, r)
 		return

@@ -83,6 +83,7 @@ type Scheduler struct {
 	moves      raftlog.Moves
 	revoked    *pki.KeptList // Nil with no API.
 	outputs    func() *client.Brokers
+	inputs     func() *client.Inputs
 	diskSpace  func(dir string) (free, size grant.Bytes, err error)
 	submitting *semaphore.Weighted
 	paused     atomic.Bool
@@ -108,6 +109,7 @@ func New(o Options) (*Scheduler, error) {
 	}
 	s := &Scheduler{options: o, diskSpace: diskSpace, submitting: semaphore.NewWeighted(int64(maxSubmitting))}
 	s.outputs = upstream.Present(s, &s.options.Client, client.NewBrokers)
+	s.inputs = upstream.Present(s, &s.options.Client, client.NewInputs)
 	s.life, s.stop = context.WithCancelCause(context.Background())
 	s.replica = &replica{ctx: s.life, options: &s.options, fetch: func(least *pb.Head, dir string) error { return s.fetch(s.life, least, dir) }}
 	s.replica.fail, s.replica.term = s.fail, s.raftTerm

@@ -16,6 +16,7 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/base/jsoncodec"
 	"sublet.example/sublet/internal/base/tlslisten"
+	"sublet.example/sublet/internal/batch/upstream"
 	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -42,6 +43,7 @@ func (s *Scheduler) serve(ctx context.Context) error {
 	handler.Handle(schedulerv1connect.NewQueueServiceHandler(service{s}, options))
 	handler.Handle(schedulerv1connect.NewJobServiceHandler(jobService{s}, options))
 	handler.Handle(readLogs, connect.NewUnaryHandlerSimple(readLogs, output.ReadLogs, options))
+	handler.Handle(upstream.InputPath, upstream.PassInput(s.inputs, s.mayWriteInput, options))
 	handler.Handle(copyPath, s.replica)
 	server := &http.Server{
 		Handler: http.NewCrossOriginProtection().Handler(s.authorize(handler)), MaxHeaderBytes: 64 << 10, WriteTimeout: 2 * maxWait,

@@ -64,6 +64,7 @@ var rules = map[string]rule{
 	rpc.SchedulerServiceListContainersProcedure:    {readers, smallBody},
 	rpc.SchedulerServiceReadLogsProcedure:          {insiders, smallBody},
 	rpc.SchedulerServiceDeleteCheckpointsProcedure: {placers, smallBody},
+	rpc.InputServiceWriteInputProcedure:            {placers, inputBody},
 
 	rpc.OperatorServiceGetStatusProcedure:        {onlookers, smallBody},
 	rpc.OperatorServiceGetTeamsProcedure:         {readers, smallBody},
@@ -100,7 +101,7 @@ type allowance struct {
 	nodeScans, recordScans *semaphore.Weighted
 }
 
-// Two calls have allowances apart. Each `sublet run` polls for output, and a few dozen of those would leave no call for
+// Some calls have allowances apart. Each `sublet run` polls for output, and a few dozen of those would leave no call for
 // the operator on duty, or for a scheduler that passes them on. And the stop switch must work whatever else is going on.
 const (
 	outputReaders pki.Role = "readers of output"
@@ -109,6 +110,7 @@ const (
 
 var paidApart = map[string]pki.Role{
 	rpc.SchedulerServiceReadLogsProcedure: outputReaders,
+	rpc.InputServiceWriteInputProcedure:   inputWriters,
 	rpc.OperatorServiceSetStopProcedure:   stoppers,
 }
 
@@ -126,6 +128,7 @@ func newAllowances() map[pki.Role]allowance {
 		pki.Viewer:    allow(256, 200, broker.MaxWatchers/4),
 		pki.Authority: allow(64, 500, 0),
 		outputReaders: allow(256, 2000, 0),
+		inputWriters:  allow(256, 2000, 0),
 		stoppers:      allow(64, 100, 0),
 	}
 }

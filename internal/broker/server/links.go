@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"sublet.example/sublet/internal/base/tlslisten"
@@ -28,6 +29,8 @@ type agent struct {
 	conn     *wire.Conn
 	rejected string
 	movedAt  mono.Time // When it was last asked to move.
+
+	inputUnanswered atomic.Int64 // In bytes. It needs no lock.
 }
 
 func (a *agent) Welcome(w link.Welcome) {
@@ -117,7 +120,9 @@ func (s *server) receive(v *visitor) (open bool) {
 		v.revoked = s.telling.Load().to(v.conn, v.revoked)
 		v.conn.Reply(func() { s.report(v.link, m.Report) })
 	case m.LogChunk != nil:
-		s.logReads.deliver(&v.agent, m.LogChunk)
+		s.logChunks.deliver(&v.agent, m.LogChunk.Tag, m.LogChunk)
+	case m.InputAck != nil:
+		s.inputAcks.deliver(&v.agent, m.InputAck.Tag, m.InputAck)
 	}
 	return true
 }

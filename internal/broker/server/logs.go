@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 
-	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/store"
@@ -18,13 +15,6 @@ import (
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
-)
-
-const (
-	// logsTimeout bounds a read of a container's output.
-	logsTimeout = 10 * time.Second
-	// ownerPoll is how often a read that another broker is slow to answer asks whether the node is still there.
-	ownerPoll = 250 * time.Millisecond
 )
 
 func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
@@ -100,9 +90,11 @@ func (s *server) readFromNode(ctx context.Context, record container.Record, outp
 	s.with(func(mono.Time) { view, _ = s.core.Node(record.Node) })
 	a, here := view.Conn.(*agent)
 	if !here {
-		return s.forwardLogs(ctx, record.Node, r)
+		return askOwner(ctx, s, record.Node, func(ctx context.Context, p *peer) (*pb.ReadLogsResponse, error) { return p.ReadLogs(ctx, r) })
 	}
-	chunk, err := s.logReads.read(ctx, a, link.LogQuery{ID: record.ID, Output: output, Offset: r.GetOffset()})
+	chunk, err := s.logChunks.ask(ctx, a, func(tag uint64) wire.Message {
+		return wire.Message{LogQuery: &link.LogQuery{Tag: tag, ID: record.ID, Output: output, Offset: r.GetOffset()}}
+	})
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("node %s did not answer: %w", record.Node, err)
@@ -116,76 +108,4 @@ func (s *server) readFromNode(ctx context.Context, record container.Record, outp
 	response := chunkResponse(chunk.Offset, chunk.Data, chunk.Done)
 	response.Written, response.Pool = chunk.Written, chunk.Pool
 	return response, nil
-}
-
-func (s *server) forwardLogs(ctx context.Context, node string, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
-	asking, done := s.whileQuorate(ctx, ledgerTimeout)
-	defer done()
-	owners, err := s.ledger.Owners(asking, []string{node})
-	if err != nil {
-		return nil, err
-	}
-	if owner := owners[0]; owner.Name == "" || owner.Name == s.opts.Name || callerOf(ctx).local {
-		return nil, fmt.Errorf("node %s has no link at present", node)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		defer cancel()
-		s.awaitMove(ctx, node, owners[0])
-	}()
-	response, err := s.peers.at(owners[0].Address).ReadLogs(ctx, r)
-	if err != nil && ctx.Err() != nil {
-		return nil, fmt.Errorf("broker %s, which had node %s, did not answer", owners[0].Name, node)
-	}
-	if passed, ok := errors.AsType[*connect.Error](err); ok && (passed.Code() == connect.CodeNotFound || passed.Code() == connect.CodeResourceExhausted) {
-		return nil, connect.NewError(passed.Code(), errors.New(passed.Message()))
-	}
-	return response, err
-}
-
-// awaitMove returns once a node has left its broker, as it does when that one is frozen, or ctx ends.
-func (s *server) awaitMove(ctx context.Context, node string, from api.Broker) {
-	for {
-		if _, err := await(ctx, time.After(ownerPoll)); err != nil {
-			return
-		}
-		if owners, err := s.ledger.Owners(ctx, []string{node}); err == nil && owners[0] != from {
-			return
-		}
-	}
-}
-
-// logReads pairs queries with their chunks. The callers' allowances bound it.
-type logReads struct {
-	mu      sync.Mutex
-	lastTag uint64
-	waiting map[logRead]chan *link.LogChunk
-}
-
-// logRead includes the link, so that no other node can answer.
-type logRead struct {
-	from *agent
-	tag  uint64
-}
-
-func (l *logReads) read(ctx context.Context, from *agent, q link.LogQuery) (*link.LogChunk, error) {
-	reply := make(chan *link.LogChunk, 1)
-	l.mu.Lock()
-	l.lastTag++
-	q.Tag = l.lastTag
-	l.waiting[logRead{from, q.Tag}] = reply
-	l.mu.Unlock()
-	defer l.deliver(from, &link.LogChunk{Tag: q.Tag}) // Forgets the query, if the node has not answered.
-	from.conn.Send(wire.Message{LogQuery: &q})
-	return await(ctx, reply)
-}
-
-func (l *logReads) deliver(from *agent, chunk *link.LogChunk) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if reply, ok := l.waiting[logRead{from, chunk.Tag}]; ok {
-		delete(l.waiting, logRead{from, chunk.Tag})
-		reply <- chunk
-	}
 }

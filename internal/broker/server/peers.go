@@ -26,6 +26,7 @@ const fanOutTimeout = 800 * time.Millisecond
 type peer struct {
 	subletv1connect.SchedulerServiceClient
 	subletv1connect.OperatorServiceClient
+	subletv1connect.InputServiceClient
 }
 
 // peers holds a client for each broker that has been called. They share one pool of connections.
@@ -60,7 +61,10 @@ func (p *peers) at(address string) *peer {
 		clear(p.clients)
 	}
 	url, plain := "https://"+address, connect.WithAcceptCompression("gzip", nil, nil)
-	c := &peer{subletv1connect.NewSchedulerServiceClient(p, url, plain), subletv1connect.NewOperatorServiceClient(p, url, plain)}
+	c := &peer{
+		subletv1connect.NewSchedulerServiceClient(p, url, plain), subletv1connect.NewOperatorServiceClient(p, url, plain),
+		subletv1connect.NewInputServiceClient(p, url, plain),
+	}
 	p.clients[address] = c
 	return c
 }

@@ -117,7 +117,8 @@ type server struct {
 	allowances map[pki.Role]allowance
 	specBytes  *semaphore.Weighted
 	changing   chan struct{} // Holds the turn to change the policy.
-	logReads   logReads
+	logChunks  nodeReplies[link.LogChunk]
+	inputAcks  nodeReplies[link.InputAck]
 	spares     *spares
 	warnings   *rate.Limiter
 	informed   chan struct{} // Closed once the ledger has said which certificates are revoked.
@@ -188,8 +189,7 @@ func newServer(life context.Context, opts Options, client *member.Client) *serve
 	s := &server{
 		opts: opts, log: opts.Logger, began: time.Now(), ledger: client, peers: newPeers(&opts),
 		metrics: newInstruments(), allowances: newAllowances(), specBytes: semaphore.NewWeighted(maxSpecBytes), changing: make(chan struct{}, 1),
-		logReads: logReads{waiting: map[logRead]chan *link.LogChunk{}},
-		spares:   newSpares(opts.MaxLinks), informed: make(chan struct{}),
+		spares: newSpares(opts.MaxLinks), informed: make(chan struct{}),
 		warnings: rate.NewLimiter(1, 20), ends: map[string]uint64{},
 	}
 	if opts.Pages == nil {

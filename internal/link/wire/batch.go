@@ -50,6 +50,8 @@ func (b *batch) add(m Message) {
 		m.Order = &b.orders[len(b.orders)-1]
 	case m.LogChunk != nil:
 		b.size += len(m.LogChunk.Data)
+	case m.InputChunk != nil:
+		b.size += len(m.InputChunk.Data)
 	case m.Revoked != nil:
 		b.size += len(m.Revoked.Serials)
 	}

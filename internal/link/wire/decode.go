@@ -48,6 +48,10 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 		m.Revoked = &link.Revoked{Serials: k.Revoked.GetSerials()}
 	case *linkv1.Frame_Move:
 		m.Move = &link.Move{To: k.Move.GetTo()}
+	case *linkv1.Frame_InputChunk:
+		m.InputChunk, err = inputChunkFrom(k.InputChunk)
+	case *linkv1.Frame_InputAck:
+		m.InputAck = inputAckFrom(k.InputAck)
 	case *linkv1.Frame_LogQuery:
 		q := k.LogQuery
 		m.LogQuery = &link.LogQuery{Tag: q.GetTag(), ID: container.ID(q.GetId()), Offset: q.GetOffset()}

@@ -26,6 +26,8 @@ type Message struct {
 	Revoked   *link.Revoked
 
 	DeleteCheckpoints *link.DeleteCheckpoints
+	InputChunk        *link.InputChunk
+	InputAck          *link.InputAck
 }
 
 func encode(m Message) *linkv1.Frame {
@@ -61,6 +63,10 @@ func encode(m Message) *linkv1.Frame {
 		f.Kind = &linkv1.Frame_Revoked{Revoked: &linkv1.Revoked{Serials: m.Revoked.Serials}}
 	case m.Move != nil:
 		f.Kind = &linkv1.Frame_Move{Move: &linkv1.Move{To: m.Move.To}}
+	case m.InputChunk != nil:
+		f.Kind = &linkv1.Frame_InputChunk{InputChunk: inputChunkTo(m.InputChunk)}
+	case m.InputAck != nil:
+		f.Kind = &linkv1.Frame_InputAck{InputAck: inputAckTo(m.InputAck)}
 	case m.LogQuery != nil:
 		q := m.LogQuery
 		f.Kind = &linkv1.Frame_LogQuery{LogQuery: &linkv1.LogQuery{Tag: q.Tag, Id: string(q.ID), Offset: q.Offset, Stderr: q.Output.Stderr, File: q.Output.File}}

@@ -33,6 +33,7 @@ type Options struct {
 	Dial       func(ctx context.Context, broker string) (net.Conn, error)
 	SpareAfter time.Duration        // The least wait between a link and its spare connection. Zero means 10 s.
 	Logs       Logs                 // Nil means that the node keeps no output.
+	Inputs     Inputs               // Nil means that no container reads its input.
 	Joined     func(pool string)    // Optional. It is called for each new link.
 	StoreSeen  func(link.StoreSeen) // Optional.
 	Revoked    RevokedList          // Optional.
@@ -70,6 +71,8 @@ type Agent struct {
 	opts Options
 	stop context.CancelFunc
 	done chan struct{}
+
+	inputs inputWrites
 
 	// opts.Lock guards these.
 	core    *Core

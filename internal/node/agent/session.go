@@ -129,6 +129,8 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 		a.opts.DeleteCheckpoints(m.DeleteCheckpoints.Keys)
 	case m.Revoked != nil:
 		a.opts.Revoked.Set(strings.Fields(m.Revoked.Serials))
+	case m.InputChunk != nil:
+		a.answerInput(s, m.InputChunk)
 	case m.LogQuery != nil:
 		a.answerLog(s, *m.LogQuery)
 	}

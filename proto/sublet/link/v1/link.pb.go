@@ -44,6 +44,8 @@ type Frame struct {
 	//	*Frame_StoreSeen
 	//	*Frame_Revoked
 	//	*Frame_DeleteCheckpoints
+	//	*Frame_InputChunk
+	//	*Frame_InputAck
 	Kind          isFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -194,6 +196,24 @@ func (x *Frame) GetDeleteCheckpoints() *DeleteCheckpoints {
 	return nil
 }
 
+func (x *Frame) GetInputChunk() *InputChunk {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_InputChunk); ok {
+			return x.InputChunk
+		}
+	}
+	return nil
+}
+
+func (x *Frame) GetInputAck() *InputAck {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_InputAck); ok {
+			return x.InputAck
+		}
+	}
+	return nil
+}
+
 type isFrame_Kind interface {
 	isFrame_Kind()
 }
@@ -246,6 +266,14 @@ type Frame_DeleteCheckpoints struct {
 	DeleteCheckpoints *DeleteCheckpoints `protobuf:"bytes,40,opt,name=delete_checkpoints,json=deleteCheckpoints,proto3,oneof"`
 }
 
+type Frame_InputChunk struct {
+	InputChunk *InputChunk `protobuf:"bytes,16,opt,name=input_chunk,json=inputChunk,proto3,oneof"`
+}
+
+type Frame_InputAck struct {
+	InputAck *InputAck `protobuf:"bytes,17,opt,name=input_ack,json=inputAck,proto3,oneof"`
+}
+
 func (*Frame_Hello) isFrame_Kind() {}
 
 func (*Frame_Welcome) isFrame_Kind() {}
@@ -269,6 +297,10 @@ func (*Frame_StoreSeen) isFrame_Kind() {}
 func (*Frame_Revoked) isFrame_Kind() {}
 
 func (*Frame_DeleteCheckpoints) isFrame_Kind() {}
+
+func (*Frame_InputChunk) isFrame_Kind() {}
+
+func (*Frame_InputAck) isFrame_Kind() {}
 
 type Hello struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1708,11 +1740,171 @@ func (x *LogChunk) GetPool() string {
 	return ""
 }
 
+type InputChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	End           bool                   `protobuf:"varint,5,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InputChunk) Reset() {
+	*x = InputChunk{}
+	mi := &file_sublet_link_v1_link_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputChunk) ProtoMessage() {}
+
+func (x *InputChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_link_v1_link_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputChunk.ProtoReflect.Descriptor instead.
+func (*InputChunk) Descriptor() ([]byte, []int) {
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *InputChunk) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *InputChunk) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *InputChunk) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *InputChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *InputChunk) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
+}
+
+type InputAck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	NextOffset    int64                  `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	Full          bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	Closed        bool                   `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
+	Error         string                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Refused       bool                   `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InputAck) Reset() {
+	*x = InputAck{}
+	mi := &file_sublet_link_v1_link_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputAck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputAck) ProtoMessage() {}
+
+func (x *InputAck) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_link_v1_link_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputAck.ProtoReflect.Descriptor instead.
+func (*InputAck) Descriptor() ([]byte, []int) {
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *InputAck) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *InputAck) GetNextOffset() int64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
+func (x *InputAck) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *InputAck) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *InputAck) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *InputAck) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
 var File_sublet_link_v1_link_proto protoreflect.FileDescriptor
 
 const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\x9b\x05\n" +
+	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\x93\x06\n" +
 	"\x05Frame\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x15.sublet.link.v1.HelloH\x00R\x05hello\x123\n" +
 	"\awelcome\x18\x02 \x01(\v2\x17.sublet.link.v1.WelcomeH\x00R\awelcome\x120\n" +
@@ -1726,7 +1918,10 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"store_seen\x18\x0e \x01(\v2\x19.sublet.link.v1.StoreSeenH\x00R\tstoreSeen\x123\n" +
 	"\arevoked\x18\x0f \x01(\v2\x17.sublet.link.v1.RevokedH\x00R\arevoked\x12R\n" +
-	"\x12delete_checkpoints\x18( \x01(\v2!.sublet.link.v1.DeleteCheckpointsH\x00R\x11deleteCheckpointsB\x06\n" +
+	"\x12delete_checkpoints\x18( \x01(\v2!.sublet.link.v1.DeleteCheckpointsH\x00R\x11deleteCheckpoints\x12=\n" +
+	"\vinput_chunk\x18\x10 \x01(\v2\x1a.sublet.link.v1.InputChunkH\x00R\n" +
+	"inputChunk\x127\n" +
+	"\tinput_ack\x18\x11 \x01(\v2\x18.sublet.link.v1.InputAckH\x00R\binputAckB\x06\n" +
 	"\x04kind\"\xce\x04\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1850,7 +2045,22 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12\x18\n" +
 	"\awritten\x18\x06 \x01(\x03R\awritten\x12\x12\n" +
-	"\x04pool\x18\a \x01(\tR\x04poolB3Z1sublet.example/sublet/proto/sublet/link/v1;linkv1b\x06proto3"
+	"\x04pool\x18\a \x01(\tR\x04pool\"l\n" +
+	"\n" +
+	"InputChunk\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x10\n" +
+	"\x03end\x18\x05 \x01(\bR\x03end\"\x99\x01\n" +
+	"\bInputAck\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1f\n" +
+	"\vnext_offset\x18\x02 \x01(\x03R\n" +
+	"nextOffset\x12\x12\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\x12\x16\n" +
+	"\x06closed\x18\x04 \x01(\bR\x06closed\x12\x14\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12\x18\n" +
+	"\arefused\x18\x06 \x01(\bR\arefusedB3Z1sublet.example/sublet/proto/sublet/link/v1;linkv1b\x06proto3"
 
 var (
 	file_sublet_link_v1_link_proto_rawDescOnce sync.Once
@@ -1864,7 +2074,7 @@ func file_sublet_link_v1_link_proto_rawDescGZIP() []byte {
 	return file_sublet_link_v1_link_proto_rawDescData
 }
 
-var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*Frame)(nil),             // 0: sublet.link.v1.Frame
 	(*Hello)(nil),             // 1: sublet.link.v1.Hello
@@ -1886,12 +2096,14 @@ var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*Start)(nil),             // 17: sublet.link.v1.Start
 	(*LogQuery)(nil),          // 18: sublet.link.v1.LogQuery
 	(*LogChunk)(nil),          // 19: sublet.link.v1.LogChunk
-	nil,                       // 20: sublet.link.v1.Hello.LabelsEntry
-	(*v1.Resources)(nil),      // 21: sublet.v1.Resources
-	(v1.Refusal)(0),           // 22: sublet.v1.Refusal
-	(*v1.End)(nil),            // 23: sublet.v1.End
-	(v1.Reason)(0),            // 24: sublet.v1.Reason
-	(*v1.Spec)(nil),           // 25: sublet.v1.Spec
+	(*InputChunk)(nil),        // 20: sublet.link.v1.InputChunk
+	(*InputAck)(nil),          // 21: sublet.link.v1.InputAck
+	nil,                       // 22: sublet.link.v1.Hello.LabelsEntry
+	(*v1.Resources)(nil),      // 23: sublet.v1.Resources
+	(v1.Refusal)(0),           // 24: sublet.v1.Refusal
+	(*v1.End)(nil),            // 25: sublet.v1.End
+	(v1.Reason)(0),            // 26: sublet.v1.Reason
+	(*v1.Spec)(nil),           // 27: sublet.v1.Spec
 }
 var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	1,  // 0: sublet.link.v1.Frame.hello:type_name -> sublet.link.v1.Hello
@@ -1906,30 +2118,32 @@ var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	6,  // 9: sublet.link.v1.Frame.store_seen:type_name -> sublet.link.v1.StoreSeen
 	8,  // 10: sublet.link.v1.Frame.revoked:type_name -> sublet.link.v1.Revoked
 	7,  // 11: sublet.link.v1.Frame.delete_checkpoints:type_name -> sublet.link.v1.DeleteCheckpoints
-	20, // 12: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
-	21, // 13: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
-	2,  // 14: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
-	2,  // 15: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
-	11, // 16: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
-	12, // 17: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
-	13, // 18: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
-	21, // 19: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
-	22, // 20: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	23, // 21: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
-	14, // 22: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
-	21, // 23: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
-	21, // 24: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
-	17, // 25: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
-	2,  // 26: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
-	16, // 27: sublet.link.v1.Order.due:type_name -> sublet.link.v1.Due
-	24, // 28: sublet.link.v1.Due.reason:type_name -> sublet.v1.Reason
-	14, // 29: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
-	25, // 30: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	20, // 12: sublet.link.v1.Frame.input_chunk:type_name -> sublet.link.v1.InputChunk
+	21, // 13: sublet.link.v1.Frame.input_ack:type_name -> sublet.link.v1.InputAck
+	22, // 14: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
+	23, // 15: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
+	2,  // 16: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
+	2,  // 17: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
+	11, // 18: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
+	12, // 19: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
+	13, // 20: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
+	23, // 21: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
+	24, // 22: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
+	25, // 23: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
+	14, // 24: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
+	23, // 25: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
+	23, // 26: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
+	17, // 27: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
+	2,  // 28: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
+	16, // 29: sublet.link.v1.Order.due:type_name -> sublet.link.v1.Due
+	26, // 30: sublet.link.v1.Due.reason:type_name -> sublet.v1.Reason
+	14, // 31: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
+	27, // 32: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_sublet_link_v1_link_proto_init() }
@@ -1950,6 +2164,8 @@ func file_sublet_link_v1_link_proto_init() {
 		(*Frame_StoreSeen)(nil),
 		(*Frame_Revoked)(nil),
 		(*Frame_DeleteCheckpoints)(nil),
+		(*Frame_InputChunk)(nil),
+		(*Frame_InputAck)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1957,7 +2173,7 @@ func file_sublet_link_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_link_v1_link_proto_rawDesc), len(file_sublet_link_v1_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,77 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/link/wire"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+const (
+	// inputBody holds the largest chunk in JSON.
+	inputBody = 2 * container.MaxInputChunk
+	// inputWriters have an allowance apart, so that busy pipes leave a scheduler its calls.
+	inputWriters pki.Role = "writers of input"
+	// maxInputUnanswered bounds the input on one link, since the orders that renew its lease queue behind that.
+	maxInputUnanswered = 4 * container.MaxInputChunk
+)
+
+type inputAPI struct{ *server }
+
+func (s inputAPI) WriteInput(ctx context.Context, r *pb.WriteInputRequest) (*pb.WriteInputResponse, error) {
+	switch {
+	case r.GetOffset() < 0:
+		return nil, invalid("offset", "must not be negative")
+	case len(r.GetData()) > container.MaxInputChunk:
+		return nil, invalid("data", fmt.Sprintf("must be at most %d bytes", container.MaxInputChunk))
+	}
+	ctx, cancel := context.WithTimeout(ctx, logsTimeout)
+	defer cancel()
+	record, err := s.container(ctx, r.GetId())
+	if err != nil {
+		return nil, err
+	}
+	if record.State.Final() {
+		return &pb.WriteInputResponse{Closed: true}, nil
+	}
+	var view broker.NodeView
+	s.with(func(mono.Time) { view, _ = s.core.Node(record.Node) })
+	a, here := view.Conn.(*agent)
+	switch {
+	case !here:
+		return askOwner(ctx, s.server, record.Node, func(ctx context.Context, p *peer) (*pb.WriteInputResponse, error) { return p.WriteInput(ctx, r) })
+	case view.Grant.Level < grant.Level040: // It would never answer.
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the agent of node %s is too old to take input", record.Node))
+	}
+	return s.writeToNode(ctx, a, record.Node, r)
+}
+
+func (s *server) writeToNode(ctx context.Context, a *agent, node string, r *pb.WriteInputRequest) (*pb.WriteInputResponse, error) {
+	size := int64(len(r.GetData()))
+	defer a.inputUnanswered.Add(-size)
+	if a.inputUnanswered.Add(size) > maxInputUnanswered && size > 0 {
+		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("too much input is on its way to node "+node))
+	}
+	ack, err := s.inputAcks.ask(ctx, a, func(tag uint64) wire.Message {
+		return wire.Message{InputChunk: &link.InputChunk{Tag: tag, ID: container.ID(r.GetId()), Offset: r.GetOffset(), Data: r.GetData(), End: r.GetEnd()}}
+	})
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("node %s did not answer: %w", node, err)
+	case ack.Refused:
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("node %s: %q", node, ack.Error))
+	case ack.Error != "":
+		return nil, fmt.Errorf("node %s: %q", node, ack.Error)
+	}
+	return &pb.WriteInputResponse{NextOffset: ack.NextOffset, Full: ack.Full, Closed: ack.Closed}, nil
+}

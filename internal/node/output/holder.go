@@ -60,8 +60,8 @@ func (h Held) Close() {
 	}
 }
 
-// StartHolder sees that the container has a holder. The caller must have its FIFOs open.
-func (p Pipes) StartHolder() error {
+// StartHolder sees that the container has a holder. The caller must have its FIFOs open. A new holder also keeps extra open.
+func (p Pipes) StartHolder(extra ...*os.File) error {
 	path := p.path(holderFIFO)
 	if fifo.Held(path) {
 		return nil
@@ -80,6 +80,9 @@ func (p Pipes) StartHolder() error {
 	files := []uintptr{uintptr(input), closed, closed}
 	for _, fd := range held {
 		files = append(files, uintptr(fd))
+	}
+	for _, file := range extra {
+		files = append(files, file.Fd())
 	}
 	pid, err := proc.StartShell([]string{"sh", "-c", "read -r _", "sublet-holder", filepath.Base(string(p))},
 		&syscall.ProcAttr{Dir: "/", Files: files, Sys: &syscall.SysProcAttr{Setsid: true}})

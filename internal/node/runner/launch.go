@@ -20,6 +20,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/proc"
+	"sublet.example/sublet/internal/node/stdin"
 )
 
 // usualSlack is how many nanoseconds late the kernel may wake a thread, by default.
@@ -46,6 +47,7 @@ type plan struct {
 	Argv, Env      []string
 	Dir            string
 	Stdin          []byte
+	StreamStdin    bool   // Its standard input is in the carrier at inputFD.
 	Stderr         string // A FIFO, if standard error is kept apart.
 	Message        bool   // It has a file for its last words.
 	Checkpoint     string // Where the container sees its checkpoint folder.
@@ -101,6 +103,11 @@ func launch() error {
 	}
 	if err := cmp.Or(proc.WithholdFiles(), syscall.Setgroups(nil), proc.UseEveryCPU(0), p.openStreams()); err != nil {
 		return NodeFault(err)
+	}
+	if p.StreamStdin {
+		if err := stdin.Take(inputFD); err != nil {
+			return NodeFault(err)
+		}
 	}
 	if err := inScratch(p.Scratch, p.enterRoot); err != nil {
 		return err

@@ -101,6 +101,7 @@ type record struct {
 	Bounded       bool              `json:",omitempty"` // Always set. An agent or keeper of 0.3.0 bounds no container without it.
 	OwnNetwork    bool              `json:",omitempty"`
 	Message       bool              `json:",omitempty"` // It has a messageFile.
+	StreamStdin   bool              `json:",omitempty"`
 	KillLeftovers bool              `json:",omitempty"`
 	StopSignal    unix.Signal       `json:",omitempty"` // Its notice, in place of SIGTERM.
 	CheckpointKey string            `json:",omitempty"`

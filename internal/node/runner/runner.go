@@ -193,6 +193,7 @@ func Open(cfg Config) (*Runner, error) {
 	}
 	r.guards.Go(func() { r.sampleAll(ctx) })
 	r.guards.Go(func() { r.endLeftovers(ctx) })
+	r.guards.Go(func() { r.endAbandoned(ctx) })
 	r.guards.Go(func() { r.probeWhenSuspect(ctx) })
 	if !cfg.Batch.V2 {
 		r.guards.Go(func() { r.killAsOne(ctx) })

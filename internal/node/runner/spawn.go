@@ -30,8 +30,8 @@ import (
 // it started is still saving its work, so after one the exit code comes first.
 const waiterScript = `launcher=$1 exited=$2 folder=$3; shift 3
 for group do echo 0 2>&4 >"$group" || exit; done
-test ! -p "$folder/` + stderrFile + `" || exec 6<>"$folder/` + stderrFile + `"
-(exec "$launcher" ` + LaunchArg + ` 2>&1 3>&- 6>&-)
+test ! -p "$folder/` + stderrFile + `" || exec 7<>"$folder/` + stderrFile + `"
+(exec "$launcher" ` + LaunchArg + ` 2>&1 3>&- 7>&-)
 code=$?
 exec 2>/dev/null </dev/null
 kill -0 -1 && echo $code >"$folder/` + leftFile + `"
@@ -50,6 +50,7 @@ const (
 	failureFD
 	idmapFD
 	waiterFiles
+	inputFD = waiterFiles // Of use only with a streamed input.
 )
 
 // The arguments with which the launcher's program is run.
@@ -110,8 +111,11 @@ func (r *Runner) startWaiter(t *task, files []*os.File) (*proc.Process, error) {
 func (r *Runner) runSpawner(group string, argv []string, files []*os.File) (pid int, birth string, err error) {
 	var said, failure bytes.Buffer
 	cmd := exec.Command(r.cfg.Launcher, append([]string{spawnArg, group}, argv...)...)
-	cmd.Dir, cmd.Env, cmd.ExtraFiles, cmd.Stderr = "/", []string{"GOMAXPROCS=1"}, files, &failure
+	cmd.Dir, cmd.Env, cmd.ExtraFiles, cmd.Stderr = "/", []string{"GOMAXPROCS=1"}, files[:waiterFiles], &failure
 	cmd.Stdout = &said
+	if len(files) > inputFD { // Not as one more of ExtraFiles: a spawner can't tell how many of those it has.
+		cmd.Stdin = files[inputFD]
+	}
 	if err = proc.Start(cmd); err == nil {
 		err = cmd.Wait()
 	}
@@ -136,7 +140,7 @@ func spawnInto(group string, argv []string) error {
 		return err
 	}
 	defer dir.Close()
-	pid, birth, err := forkWaiter(argv, fds, &syscall.SysProcAttr{UseCgroupFD: true, CgroupFD: int(dir.Fd())})
+	pid, birth, err := forkWaiter(argv, append(fds, uintptr(unix.Stdin)), &syscall.SysProcAttr{UseCgroupFD: true, CgroupFD: int(dir.Fd())})
 	if err == nil {
 		_, err = fmt.Println(pid, birth)
 	}

@@ -26,6 +26,7 @@ import (
 	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/internal/node/scratch"
+	"sublet.example/sublet/internal/node/stdin"
 	"sublet.example/sublet/mono"
 )
 
@@ -167,6 +168,7 @@ func setsLocale(env map[string]string) bool {
 
 // planFiles sees to what goes into and comes out of the container.
 func (r *Runner) planFiles(t *task, spec *container.Spec, p *plan) (err error) {
+	p.StreamStdin, t.record.StreamStdin = spec.StreamStdin, spec.StreamStdin
 	if p.Stdin = spec.Stdin; spec.SplitStderr {
 		p.Stderr = t.folder.path(stderrFile)
 	}
@@ -224,8 +226,17 @@ func (r *Runner) spawn(t *task, log *output.Log, p *plan) (waiter *proc.Process,
 		}
 		defer unix.Close(first)
 	}
+	var carrier []*os.File
+	if p.StreamStdin {
+		f, err := stdin.New()
+		if err != nil {
+			return nil, nil, err
+		}
+		defer f.Close()
+		carrier = append(carrier, f)
+	}
 	if log != nil { // A probe has none.
-		if err := inOrder(func() error { return r.attach(t, log) }, t.folder.pipes().StartHolder, r.disk.StartStamper); err != nil {
+		if err := inOrder(func() error { return r.attach(t, log) }, func() error { return t.folder.pipes().StartHolder(carrier...) }, r.disk.StartStamper); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -234,12 +245,12 @@ func (r *Runner) spawn(t *task, log *output.Log, p *plan) (waiter *proc.Process,
 		return nil, nil, err
 	}
 	files = append(files, idmap)
-	stdin, gate, err := os.Pipe()
+	planPipe, gate, err := os.Pipe()
 	if err != nil {
 		return nil, nil, err
 	}
-	files = slices.Insert(files, 0, stdin)
-	if waiter, err = r.network.Enclose(t.folder.path(networkFile), func() (*proc.Process, error) { return r.startWaiter(t, files) }); err != nil {
+	files = slices.Insert(files, 0, planPipe)
+	if waiter, err = r.network.Enclose(t.folder.path(networkFile), func() (*proc.Process, error) { return r.startWaiter(t, slices.Concat(files, carrier)) }); err != nil {
 		_ = gate.Close() // A waiter that was started then exits.
 		return nil, nil, err
 	}

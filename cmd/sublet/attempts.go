@@ -79,7 +79,7 @@ func (a *attempts) Flush() error {
 	if a.same < len(a.blocks) {
 		a.replace()
 	}
-	if a.err == nil && a.mixed && !a.is(os.Stat(os.DevNull)) {
+	if a.err == nil && a.mixed && !isNull(a.file) {
 		return errMixed
 	}
 	return a.err
@@ -99,11 +99,6 @@ func (a *attempts) notify(text string) {
 func (a *attempts) interject(text string) {
 	a.notices, a.end = append(a.notices, notice{a.end, text}), a.end+int64(len(noticeLine(text)))
 	notify(text)
-}
-
-func (a *attempts) is(other os.FileInfo, unknown error) bool {
-	info, err := a.file.Stat()
-	return err == nil && unknown == nil && os.SameFile(info, other)
 }
 
 // replace puts what is held in place of the block that it differs from, and of all after that.

@@ -15,16 +15,12 @@ const signalLag = 200 * time.Millisecond
 var errInputInterrupted = exitError{Code: exitInterrupted, Err: errors.New("interrupted before its input was whole, so nothing was done")}
 
 // readInput reads a file, or standard input for "-". What was read at an interrupt may be cut anywhere, and is dropped.
-func readInput[T any](ctx context.Context, path string, read func(*os.File) (T, error)) (none T, _ error) {
-	var content T
-	done := make(chan error, 1)
-	go func() { // Even the opening of a named pipe waits.
+func readInput[T any](ctx context.Context, path string, read func(*os.File) (T, error)) (T, error) {
+	return untilInterrupted(ctx, func() (content T, err error) { // Even the opening of a named pipe waits.
 		f := os.Stdin
-		var err error
 		if path != "-" {
 			if f, err = os.Open(path); err != nil {
-				done <- err
-				return
+				return content, err
 			}
 			defer f.Close()
 		}
@@ -32,6 +28,17 @@ func readInput[T any](ctx context.Context, path string, read func(*os.File) (T, 
 		if info, unknown := f.Stat(); unknown != nil || !info.Mode().IsRegular() {
 			_ = mono.Sleep(ctx, signalLag)
 		}
+		return content, err
+	})
+}
+
+// untilInterrupted runs a read that can't be interrupted, and leaves it behind if ctx ends.
+func untilInterrupted[T any](ctx context.Context, read func() (T, error)) (none T, _ error) {
+	var content T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		content, err = read()
 		done <- err
 	}()
 	select {

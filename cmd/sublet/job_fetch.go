@@ -45,7 +45,7 @@ func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
 	if c.To == "" {
 		c.To = fmt.Sprint("job-", c.Job)
 	}
-	outputs, clash := fetchedAs(r.job.GetOutputs())
+	var clash error
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.SetLimit(readers)
 	unfinished := r.mayFail
@@ -55,6 +55,8 @@ func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
 		if !t.State.Final() {
 			unfinished++
 		}
+		outputs, err := fetchedAs(scheduler.OutputsOf(r.job.GetOutputs(), uint64(t.ID-t.Job.ID)))
+		clash = cmp.Or(clash, err)
 		saving.Go(func() error {
 			whole, err := c.saveTask(ctx, r, t, outputs)
 			if whole {
@@ -118,7 +120,10 @@ func (c *jobFetchCmd) moveAside(name string) error {
 	case err != nil:
 		return err
 	}
-	if err := cmp.Or(os.MkdirAll(filepath.Dir(to), 0o777), os.Rename(from, to)); err != nil {
+	if err := os.MkdirAll(filepath.Dir(to), 0o777); err != nil {
+		return err
+	}
+	if err := os.Rename(from, to); err != nil {
 		return err
 	}
 	c.setAside.Add(1)

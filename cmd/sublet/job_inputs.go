@@ -56,11 +56,15 @@ func (c *jobSubmitCmd) inputs() ([]input, error) {
 	if c.Stdin != nil {
 		inputs = append(inputs, input{local: *c.Stdin})
 	}
-	piped := slices.DeleteFunc(slices.Clone(inputs), func(in input) bool { return in.local != "-" })
-	if len(piped) > 1 || len(piped) == 1 && c.Tasks != nil && *c.Tasks == "-" {
+	if piped := countPiped(inputs); piped > 1 || piped == 1 && c.Tasks != nil && *c.Tasks == "-" {
 		return nil, errors.New("only one of --tasks, --stdin and --file can be standard input")
 	}
 	return inputs, nil
+}
+
+// countPiped returns how many of inputs are read from standard input.
+func countPiped(inputs []input) int {
+	return len(slices.DeleteFunc(slices.Clone(inputs), func(in input) bool { return in.local != "-" }))
 }
 
 // place returns the API's path for a file that the command is to find at name.

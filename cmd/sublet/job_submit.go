@@ -32,7 +32,7 @@ type jobSubmitCmd struct {
 	Name       string   `env:"-" help:"A name for lists."`
 	File       []string `env:"-" sep:"none" placeholder:"LOCAL[:PATH]" help:"Give each task a file. {index} in LOCAL stands for the task's index."`
 	Stdin      *string  `env:"-" placeholder:"LOCAL" help:"Give each task this file as its standard input; {index} works here too. - is standard input."`
-	Output     []string `env:"-" sep:"none" placeholder:"PATH" help:"A file that each task writes, for 'job fetch'."`
+	Output     []string `env:"-" sep:"none" placeholder:"PATH" help:"A file that each task must write, for 'job fetch'; {index} works here too."`
 	Checkpoint string   `env:"-" placeholder:"PATH" help:"A folder that is saved when a task is killed, and restored for its next attempt. The nodes need a store."`
 	Retries    uint32   `env:"-" help:"Run a task up to this many more times if it exits with a code other than 0."`
 	After      []uint64 `env:"-" placeholder:"JOB" help:"Start once these jobs have succeeded. If one does not, this one is cancelled."`

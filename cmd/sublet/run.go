@@ -13,12 +13,15 @@ import (
 	"github.com/alecthomas/kong"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/batch/scheduler"
 	"sublet.example/sublet/internal/ops/cli"
+	"sublet.example/sublet/internal/ops/spool"
 	"sublet.example/sublet/internal/ops/terminal"
+	"sublet.example/sublet/internal/pki"
 )
 
 // The exit codes of run besides the command's own, as docker and shells use them.
@@ -33,9 +36,11 @@ type runCmd struct {
 	queueFlags
 	specFlags
 
-	File   []string `env:"-" sep:"none" placeholder:"LOCAL[:PATH]" help:"Give it a file."`
-	Output []string `env:"-" sep:"none" xor:"wait" placeholder:"PATH" help:"A file that it writes, to be saved here: at the same path, or by its name if that is absolute."`
-	Detach bool     `short:"d" xor:"wait" help:"Print the task's id, and don't wait."`
+	File    []string `env:"-" sep:"none" placeholder:"LOCAL[:PATH]" help:"Give it a file."`
+	Stdin   *string  `env:"-" xor:"stdin" placeholder:"LOCAL" help:"Give it this file as its standard input. The default is this command's own, unless that is a terminal; - reads even that."`
+	NoStdin bool     `short:"n" env:"-" xor:"stdin" help:"Leave standard input unread, and give it an empty one."`
+	Output  []string `env:"-" sep:"none" xor:"wait" placeholder:"PATH" help:"A file that it writes, to be saved here: at the same path, or by its name if that is absolute."`
+	Detach  bool     `short:"d" xor:"wait" help:"Print the task's id, and don't wait."`
 }
 
 // specFlags say what a task runs.
@@ -93,11 +98,11 @@ func (c *specFlags) spec() (*container.Spec, error) {
 }
 
 func (c *runCmd) Run(ctx context.Context) error {
-	spec, err := c.task(ctx)
+	saveAs, err := savedAs(c.Output)
 	if err != nil {
 		return badInput(err)
 	}
-	saveAs, err := savedAs(c.Output)
+	spec, stream, err := c.task(ctx)
 	if err != nil {
 		return badInput(err)
 	}
@@ -105,7 +110,14 @@ func (c *runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
-	remote := c.remote(credentials)
+	remote, inputs := c.remote(credentials), client.NewInputs(c.Scheduler, credentials.ClientTLSFor(pki.Scheduler), nil)
+	if stream != nil {
+		defer stream.Close()
+		inputs.Patience = remote.Patience
+		if err := checkStreaming(context.WithoutCancel(ctx), inputs); err != nil {
+			return exitError{Code: exitNotRun, Err: err}
+		}
+	}
 	submit := remote.Submit
 	if c.Detach {
 		submit = remote.Detach
@@ -128,6 +140,9 @@ func (c *runCmd) Run(ctx context.Context) error {
 			notify(fmt.Sprintf("%v; task %d runs on, and 'sublet logs %[2]d' gives its output", err, id))
 		}
 	})
+	if stream != nil {
+		to.Feed = feedFrom(stream, inputs, to.Notify, cancel)
+	}
 	task, err := followTask(ctx, remote, id, to)
 	if ctx.Err() != nil {
 		return abandon(ctx, remote, id)
@@ -135,34 +150,47 @@ func (c *runCmd) Run(ctx context.Context) error {
 	return exitOf(id, &task, errors.Join(err, saveOutputs(ctx, c.queueOutputs(credentials), &task, saveAs)))
 }
 
-// task returns what to submit.
-func (c *runCmd) task(ctx context.Context) (*container.Spec, error) {
+// task returns what to submit, and its standard input if that is not in the spec.
+func (c *runCmd) task(ctx context.Context) (*container.Spec, *spool.Spool, error) {
 	spec, err := c.spec()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// Streams that end up in one place stay one, which keeps their lines in order.
 	spec.SplitStderr, spec.Outputs = c.Detach || !sameFile(os.Stdout, os.Stderr), c.Output
-	inputs, err := c.files(c.File)
+	files, err := c.files(c.File)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	if piped := countPiped(files); piped > 1 || piped == 1 && c.Stdin != nil && *c.Stdin == "-" {
+		return nil, nil, errors.New("only one of --stdin and --file can be standard input")
 	}
 	m := apipb.SpecTo(spec)
-	if err := addShared(ctx, m, inputs); err != nil {
-		return nil, err
+	if err := addShared(ctx, m, files); err != nil {
+		return nil, nil, err
 	}
 	spec = apipb.SpecFrom(m)
-	return spec, apipb.CheckSubmission(spec)
+	if err := apipb.CheckSubmission(spec); err != nil {
+		return nil, nil, err
+	}
+	in, err := c.openInput(ctx, files)
+	if in == nil || err != nil {
+		return spec, nil, err
+	}
+	stream, err := in.addTo(ctx, spec, c.Detach)
+	return spec, stream, err
 }
 
 // abandon cancels a task that was being followed when ctx ended.
 func abandon(ctx context.Context, remote *scheduler.Remote, id scheduler.TaskID) error {
 	task, err := remote.Abandon(context.WithoutCancel(ctx), id, notify)
-	switch {
+	switch why := context.Cause(ctx); {
 	case err != nil:
 		return exitError{Code: exitNotRun, Err: fmt.Errorf("%w; it may still run", err)}
-	case errors.Is(context.Cause(ctx), syscall.EPIPE):
+	case errors.Is(why, syscall.EPIPE):
 		return exitError{Code: exitBrokenPipe, Err: afterCancel(task)}
+	case errors.As(why, new(inputError)):
+		return exitError{Code: exitNotRun, Err: errors.Join(why, afterCancel(task))}
 	}
 	return exitError{Code: exitInterrupted, Err: afterCancel(task)}
 }

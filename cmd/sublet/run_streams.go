@@ -50,6 +50,12 @@ func sameFile(a, b *os.File) bool {
 	return err == nil && other == nil && os.SameFile(first, second)
 }
 
+func isNull(f *os.File) bool {
+	info, err := f.Stat()
+	null, other := os.Stat(os.DevNull)
+	return err == nil && other == nil && os.SameFile(info, null)
+}
+
 // followTask returns as soon as ctx ends, even if a write to a pipe that nobody reads never does.
 func followTask(ctx context.Context, remote *scheduler.Remote, id scheduler.TaskID, to scheduler.Attachment) (scheduler.Task, error) {
 	var task scheduler.Task

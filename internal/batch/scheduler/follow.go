@@ -78,7 +78,7 @@ func Follow(ctx context.Context, r *Remote, id TaskID, to Attachment) (Task, err
 		}
 		if !tellAt.IsZero() && time.Now().After(tellAt) {
 			tellAt = time.Time{}
-			to.Notify(fmt.Sprintf("task %d is waiting for a node with room", id))
+			to.Notify(fmt.Sprintf("task %d is waiting for a node with room; 'sublet explain task %[1]d' says why", id))
 		}
 	}
 }

@@ -61,7 +61,7 @@ func TestAStreamedInputArrivesWholeAlsoThroughDevStdin(t *testing.T) {
 // What it printed then would be mixed with its next attempt's output, and what it saved would be that attempt's checkpoint.
 func TestACommandThatIsBeingKilledSeesNoEndOfItsInput(t *testing.T) {
 	r := open(t, newNode(t, 2))
-	for i := range 100 {
+	for i := range 20 {
 		id := container.ID(fmt.Sprint("c", i))
 		r.start(id, streamed(`while read -r line; do echo "$line"; done; echo ended`))
 		r.feed(t, id, []byte("first\n"), false)

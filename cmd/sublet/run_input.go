@@ -1,0 +1,168 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/ops/spool"
+	"sublet.example/sublet/internal/ops/terminal"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/v1"
+	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
+)
+
+const (
+	// maxStreamedInput bounds the temporary file.
+	maxStreamedInput = 4 * grant.GiB
+	// inputGrace is how long run waits for a pipe to end before it submits. Input that is whole by then, and fits, goes in
+	// the spec, where it needs neither this process nor a node that can stream.
+	inputGrace = 20 * time.Millisecond
+)
+
+var errDetachedPipe = errors.New("--detach: standard input has data; add --stdin - to send it with the task, or -n to leave it unread")
+
+// inputError is why a task can't be given its input. It has not been given an end of that either.
+type inputError struct{ error }
+
+// runInput is the file that becomes a task's standard input.
+type runInput struct {
+	file  *os.File
+	named bool  // By --stdin, and not merely inherited.
+	left  int64 // How much a regular file has after its position. Negative for any other.
+	rest  io.Reader
+}
+
+// openInput returns nil if the task is to have none.
+func (c *runCmd) openInput(ctx context.Context, files []input) (*runInput, error) {
+	in := &runInput{file: os.Stdin, named: c.Stdin != nil, left: -1}
+	switch {
+	case in.named && *c.Stdin != "-":
+		var err error
+		in.file, err = untilInterrupted(ctx, func() (*os.File, error) { return os.Open(*c.Stdin) }) // A named pipe waits for its writer.
+		if err != nil {
+			return nil, err
+		}
+	case !in.named && (c.NoStdin || countPiped(files) > 0 || terminal.Is(os.Stdin) || isNull(os.Stdin)): // nohup opens that only for writing.
+		return nil, nil
+	}
+	in.rest = in.file
+	info, err := in.file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return in, err
+	}
+	// The position stays where it is, so that `while read ...; do sublet run ...; done <list` sees every line.
+	at, err := in.file.Seek(0, io.SeekCurrent)
+	in.left, in.rest = max(0, info.Size()-at), io.NewSectionReader(in.file, at, math.MaxInt64-at)
+	return in, err
+}
+
+// addTo puts the input in a spec if it can. Otherwise it sets StreamStdin, and returns what to stream.
+func (in *runInput) addTo(ctx context.Context, spec *container.Spec, detach bool) (*spool.Spool, error) {
+	room := max(0, apipb.MaxSpecBytes-apipb.SpecSize(spec))
+	grace := inputGrace
+	if detach && in.named {
+		grace = math.MaxInt64
+	}
+	var whole bool
+	head, err := untilInterrupted(ctx, func() (head []byte, err error) {
+		head, whole, err = in.readFor(grace, room+1)
+		if whole && in.left < 0 && len(head) > 0 {
+			_ = mono.Sleep(ctx, signalLag)
+		}
+		return head, err
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case detach && !in.named && in.left < 0 && len(head) > 0: // It may be meant for the task, or for the loop that starts tasks.
+		return nil, errDetachedPipe
+	case whole:
+		spec.Stdin = head
+		return nil, nil
+	case detach && len(head) == 0: // Under ssh or CI, such a pipe never ends.
+		if terminal.Is(os.Stderr) {
+			notify("standard input has nothing yet, so the task gets none; --stdin - waits for it")
+		}
+		return nil, nil
+	case detach:
+		return nil, fmt.Errorf("--detach: standard input must fit the task's %v; have the task fetch it, or add -n", grant.Bytes(apipb.MaxSpecBytes))
+	case in.left > int64(maxStreamedInput):
+		return nil, fmt.Errorf("standard input: %w", spool.TooLarge(maxStreamedInput))
+	}
+	if in.left < 0 {
+		in.rest = lateEnd{ctx, in.rest}
+	}
+	spec.StreamStdin = true
+	return spool.New(io.MultiReader(bytes.NewReader(head), in.rest), maxStreamedInput), nil
+}
+
+// readFor reads up to most bytes, for as long as they are there or come within grace.
+func (in *runInput) readFor(grace time.Duration, most int) (head []byte, whole bool, _ error) {
+	buffer := make([]byte, min(most, container.MaxInputChunk))
+	for began := time.Now(); len(head) < most; {
+		wait := min(max(0, grace-time.Since(began)).Milliseconds(), math.MaxInt32)
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(in.file.Fd()), Events: unix.POLLIN}}, int(wait))
+		if errors.Is(err, unix.EINTR) {
+			continue
+		} else if err != nil || ready == 0 {
+			return head, false, os.NewSyscallError("poll", err)
+		}
+		n, err := in.rest.Read(buffer[:min(len(buffer), most-len(head))])
+		if head = append(head, buffer[:n]...); errors.Is(err, io.EOF) {
+			return head, true, nil
+		} else if err != nil {
+			return nil, false, err
+		}
+	}
+	return head, false, nil
+}
+
+// lateEnd reads a pipe, and withholds an end that an interrupt may have caused.
+type lateEnd struct {
+	ctx  context.Context
+	pipe io.Reader
+}
+
+func (l lateEnd) Read(buffer []byte) (int, error) {
+	n, err := l.pipe.Read(buffer)
+	if errors.Is(err, io.EOF) && mono.Sleep(l.ctx, signalLag) != nil {
+		return n, errInputInterrupted
+	}
+	return n, err
+}
+
+// checkStreaming fails for a scheduler of 0.3.0, which would run the task with an empty input.
+func checkStreaming(ctx context.Context, to *client.Inputs) error {
+	_, err := client.Call(ctx, to, subletv1connect.InputServiceClient.WriteInput, new(pb.WriteInputRequest))
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument, connect.CodeResourceExhausted:
+		return nil
+	case connect.CodeUnimplemented:
+		return errors.New("standard input is still open or too large for a spec, and the scheduler is too old to stream it; upgrade that, or add -n if the task needs no input")
+	default:
+		return fmt.Errorf("submit: %w", err)
+	}
+}
+
+// feedFrom returns a [scheduler.Attachment]'s Feed, which calls giveUp if a container can't have its input.
+func feedFrom(source *spool.Spool, to *client.Inputs, notify func(string), giveUp func(error)) func(context.Context, container.ID) {
+	return func(ctx context.Context, id container.ID) {
+		err := client.SendInput(ctx, to, id, source, func(why error) { notify(fmt.Sprint("still trying: ", why)) })
+		if err != nil && ctx.Err() == nil {
+			giveUp(inputError{fmt.Errorf("standard input: %w", err)})
+		}
+	}
+}

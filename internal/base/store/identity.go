@@ -57,25 +57,27 @@ func (s *Store) verify(ctx context.Context) error {
 	}
 }
 
-// tryWriting uses a name that is nobody's.
+// tryWriting uses a name of this process's own, since Google allows one write a second to a name.
 func (s *Store) tryWriting(ctx context.Context) error {
-	return s.putBytes(ctx, "v1/check", []byte("ok\n"))
+	if err := s.putBytes(ctx, s.trialName, []byte("ok\n")); err != nil {
+		return err
+	}
+	if err := s.bucket.Delete(ctx, s.trialName); err != nil {
+		return fmt.Errorf("deleting an object: %w", err)
+	}
+	return nil
 }
 
 // Check reports whether this is the cluster's store, and allows every kind of call that a container needs.
 func (s *Store) Check(ctx context.Context) error {
-	const missing = "v1/never-written"
 	if err := s.tryWriting(ctx); err != nil {
 		return err
 	}
 	if _, err := s.listSaves(ctx, "never-written"); err != nil {
 		return fmt.Errorf("listing objects, for which S3 needs s3:ListBucket: %w", err)
 	}
-	if _, err := s.getBytes(ctx, missing, 0, 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if _, err := s.getBytes(ctx, "v1/never-written", 0, 0); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("reading an object that is not there, for which S3 needs s3:ListBucket: %w", err)
-	}
-	if err := s.bucket.Delete(ctx, missing); err != nil {
-		return fmt.Errorf("deleting an object: %w", err)
 	}
 	return s.verify(ctx)
 }

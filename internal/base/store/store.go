@@ -1,6 +1,7 @@
 // Package store keeps containers' output and checkpoints where they outlive a node. Agents write it, and brokers read it.
 //
 //	v1/id                                 Random text, which tells this store from any other.
+//	v1/check-RANDOM                       There for a moment, while an agent tries whether it can write.
 //	v1/output/ID/stdout, stderr           As they were written. An empty one is left out.
 //	v1/output/ID/files/N                  The spec's named files, by number.
 //	v1/output/ID/index.json               Written last. It names the rest, which counts for nothing without it.
@@ -12,6 +13,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,6 +55,7 @@ type Store struct {
 	bucket      Bucket
 	pace        *rate.Limiter
 	giveUpAfter time.Duration
+	trialName   string                          // See tryWriting.
 	expected    *atomic.Pointer[link.StoreSeen] // See Expect.
 	folder      string                          // Empty unless it is one.
 }
@@ -62,7 +65,10 @@ const mostPerSecond = 128 << 20
 
 // New returns the store in a bucket.
 func New(b Bucket) *Store {
-	return &Store{bucket: b, pace: rate.NewLimiter(mostPerSecond, maxChunk), giveUpAfter: giveUpAfter, expected: new(atomic.Pointer[link.StoreSeen])}
+	return &Store{
+		bucket: b, pace: rate.NewLimiter(mostPerSecond, maxChunk), giveUpAfter: giveUpAfter, trialName: "v1/check-" + rand.Text(),
+		expected: new(atomic.Pointer[link.StoreSeen]),
+	}
 }
 
 // NewMounted is New for a bucket that is a folder, and so reads as empty when its mount has failed.

@@ -33,7 +33,7 @@ func (f folder) path(name string) string { return filepath.Join(string(f), name)
 // syncEvery keeps each sync short, so that a slow disk is not taken for a silent one.
 const syncEvery = 16 << 20
 
-func (f folder) put(ctx context.Context, name string, r io.Reader, size int64, _ func()) error {
+func (f folder) put(ctx context.Context, name string, r io.Reader, size int64) error {
 	dir := filepath.Dir(f.path(name))
 	drafts := dir
 	if store.IsShared(name) {

@@ -3,7 +3,6 @@ package bucket
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -17,7 +16,7 @@ import (
 )
 
 const (
-	// faultPatience is how long one request of an upload is repeated while it fails. The whole upload then fails.
+	// faultPatience is how long one request is repeated while it fails. Its whole call then fails.
 	faultPatience = 10 * time.Second
 	// throttlePatience is the same while the store asks for less. It works then, and running the task again would only add to its load.
 	throttlePatience = 5 * time.Minute
@@ -46,8 +45,12 @@ func patienceFor(err error) time.Duration {
 	return 0
 }
 
-// insist repeats one request of an upload. It calls moved after each failure, so that the watch lets it report that failure.
-func insist(ctx context.Context, moved func(), request func() error) error {
+// insist repeats one request. Each failure counts as a move, so that the watch lets it report that failure. A caller with a deadline
+// is told at once, as it has something else to try: a broker then asks the container's node.
+func insist(ctx context.Context, request func() error) error {
+	if _, hurried := ctx.Deadline(); hurried {
+		return request()
+	}
 	var failingSince time.Time
 	for pause := 200 * time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
 		err := request()
@@ -57,28 +60,28 @@ func insist(ctx context.Context, moved func(), request func() error) error {
 		if failingSince.IsZero() {
 			failingSince = time.Now()
 		}
-		moved()
+		moved(ctx)
 		if time.Since(failingSince) >= patienceFor(err) || mono.Sleep(ctx, pause/2+rand.N(pause/2)) != nil {
 			return err
 		}
 	}
 }
 
-// excuseSilence calls moved every second, for completionSilence or until stop is called.
-func excuseSilence(ctx context.Context, moved func()) (stop func()) {
+// excuseSilence counts as a move every second, for completionSilence or until stop is called.
+func excuseSilence(ctx context.Context) (stop func()) {
 	ctx, stop = context.WithTimeout(ctx, completionSilence)
 	go func() {
 		for mono.Sleep(ctx, time.Second) == nil {
-			moved()
+			moved(ctx)
 		}
 	}()
 	return stop
 }
 
-// movedKey is for an upload's moved, in its context.
-type movedKey struct{}
-
-var errWebPage = errors.New("the reply is a web page, and not S3's; is a proxy in the way?")
+var (
+	errWebPage       = errors.New("the reply is a web page, and not S3's; is a proxy in the way?")
+	errStrayNotFound = errors.New("the reply is a 404 that is not S3's; is a proxy in the way?")
+)
 
 // replies sees to what the client overlooks in a reply.
 type replies struct{ http.RoundTripper }
@@ -94,8 +97,6 @@ func (t replies) RoundTrip(request *http.Request) (*http.Response, error) {
 		(request.Method == http.MethodGet || reply.ContentLength > 0) {
 		return nil, errors.Join(errWebPage, reply.Body.Close())
 	}
-	if moved, uploading := request.Context().Value(movedKey{}).(func()); uploading { // The white space of a slow completion counts.
-		reply.Body = readCloser{io.TeeReader(reply.Body, progress(moved)), reply.Body}
-	}
+	reply.Body = readCloser{moving(request.Context(), reply.Body), reply.Body} // The white space of a slow completion counts.
 	return reply, nil
 }

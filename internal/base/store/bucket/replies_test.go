@@ -226,6 +226,14 @@ func TestAnObjectIsMissingOnlyIfTheStoreSaysSo(t *testing.T) {
 		}
 		expect("behind a proxy that strips errors", "the", true)
 		expect("behind a proxy that has lost its route for objects", "there", false)
+		server.front = func(r *http.Request) *http.Response {
+			if lists(r) {
+				return nil
+			}
+			return refusal(http.StatusForbidden, "AccessDenied")
+		}
+		expect("with s3:ListBucket for a prefix only", "the", true)
+		expect("with no s3:GetObject", "there", false)
 		server.front = func(*http.Request) *http.Response { return strayNotFound() }
 		expect("behind a proxy that has lost every route", "the", false)
 		server.front = func(*http.Request) *http.Response { return refusal(http.StatusNotFound, "NoSuchBucket") }
@@ -401,4 +409,40 @@ func TestAnUploadOutlastsThrottlingButNotAStoreThatIsDown(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEveryKindOfRequestOutlastsThrottlingUnlessItsCallerHasADeadline(t *testing.T) {
+	withStandIn(t, func(t *testing.T, server *standIn, b store.Bucket) {
+		var until time.Time
+		server.front = func(*http.Request) *http.Response {
+			if time.Now().Before(until) {
+				return refusal(http.StatusServiceUnavailable, "SlowDown")
+			}
+			until = time.Now().Add(3 * time.Minute)
+			return nil
+		}
+		s := store.New(b)
+		must(t, s.Check(t.Context()), s.PutOutput(t.Context(), "a", "default", []link.LogPart{{Size: 2, Data: strings.NewReader("42")}}))
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if _, err := s.ReadOutput(ctx, "a", container.Output{}, 0); err == nil || ctx.Err() != nil {
+			t.Errorf("a broker's read gave %v, with no time left to ask the node: %v", err, ctx.Err())
+		}
+	})
+}
+
+func TestNodesShareNoNameThatTheyKeepWriting(t *testing.T) {
+	withStandIn(t, func(t *testing.T, server *standIn, b store.Bucket) {
+		written := map[string]int{}
+		server.front = func(r *http.Request) *http.Response {
+			if r.Method == http.MethodPut {
+				written[r.URL.Path]++
+			}
+			return nil
+		}
+		must(t, store.New(b).Check(t.Context()), store.New(b).Check(t.Context()))
+		if slices.Max(slices.Collect(maps.Values(written))) > 1 || len(server.objects) != 1 {
+			t.Errorf("they wrote %v, and left %d objects", written, len(server.objects))
+		}
+	})
 }

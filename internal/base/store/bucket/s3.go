@@ -78,9 +78,12 @@ func openS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	return &s3{client: client, once: once, bucket: u.Host, prefix: strings.Trim(u.Path, "/"), keys: keys}, cmp.Or(unmade, err)
 }
 
-// explain adds to a refusal what the server can't know: that the client found no keys, and went on without.
+// explain says what the client leaves out of an error, such as that it found no keys, and went on without.
 func (s *s3) explain(err error) error {
-	if minio.ToErrorResponse(err).Code != minio.AccessDenied {
+	switch reply := minio.ToErrorResponse(err); {
+	case reply.StatusCode == http.StatusNotFound && !fromTheStore(reply): // The client's words for it would be wrong.
+		return errStrayNotFound
+	case reply.Code != minio.AccessDenied:
 		return err
 	}
 	if keys, _ := s.keys.GetWithContext(nil); keys.AccessKeyID == "" {
@@ -93,24 +96,23 @@ func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
 
 // put holds each request's body in memory, so that it can be sent again. PutObject's own upload in parts would begin anew
 // after one part that failed, and sends any object to Google in one request.
-func (s *s3) put(ctx context.Context, name string, r io.Reader, size int64, moved func()) error {
-	ctx = context.WithValue(ctx, movedKey{}, moved)
+func (s *s3) put(ctx context.Context, name string, r io.Reader, size int64) error {
 	if size > partSize {
-		return s.explain(s.putInParts(ctx, s.key(name), r, size, moved))
+		return s.explain(s.putInParts(ctx, s.key(name), r, size))
 	}
 	body := make([]byte, size)
 	if err := fill(body, r); err != nil {
 		return err
 	}
-	return s.explain(insist(ctx, moved, func() error {
-		_, err := s.client.PutObject(ctx, s.bucket, s.key(name), sending(body, moved), size, "", "", minio.PutObjectOptions{})
+	return s.explain(insist(ctx, func() error {
+		_, err := s.client.PutObject(ctx, s.bucket, s.key(name), sending(ctx, body), size, "", "", minio.PutObjectOptions{})
 		return err
 	}))
 }
 
-func (s *s3) putInParts(ctx context.Context, key string, r io.Reader, size int64, moved func()) (err error) {
+func (s *s3) putInParts(ctx context.Context, key string, r io.Reader, size int64) (err error) {
 	var upload string
-	err = insist(ctx, moved, func() (err error) {
+	err = insist(ctx, func() (err error) {
 		upload, err = s.client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
 		return err
 	})
@@ -132,8 +134,8 @@ func (s *s3) putInParts(ctx context.Context, key string, r io.Reader, size int64
 			return err
 		}
 		var part minio.ObjectPart
-		err := insist(ctx, moved, func() (err error) {
-			part, err = s.client.PutObjectPart(ctx, s.bucket, key, upload, number, sending(body, moved), int64(len(body)), minio.PutObjectPartOptions{})
+		err := insist(ctx, func() (err error) {
+			part, err = s.client.PutObjectPart(ctx, s.bucket, key, upload, number, sending(ctx, body), int64(len(body)), minio.PutObjectPartOptions{})
 			return err
 		})
 		if err != nil {
@@ -141,8 +143,8 @@ func (s *s3) putInParts(ctx context.Context, key string, r io.Reader, size int64
 		}
 		parts = append(parts, minio.CompletePart{PartNumber: number, ETag: part.ETag})
 	}
-	defer excuseSilence(ctx, moved)()
-	return insist(ctx, moved, func() error {
+	defer excuseSilence(ctx)()
+	return insist(ctx, func() error {
 		_, err := s.client.CompleteMultipartUpload(ctx, s.bucket, key, upload, parts, minio.PutObjectOptions{})
 		return err
 	})
@@ -154,16 +156,16 @@ func fill(body []byte, r io.Reader) error {
 }
 
 // sending can seek, without which the client sends a body only once.
-func sending(body []byte, moved func()) io.ReadSeeker {
+func sending(ctx context.Context, body []byte) io.ReadSeeker {
 	r := bytes.NewReader(body)
 	return struct {
 		io.Reader
 		io.Seeker
-	}{io.TeeReader(r, progress(moved)), r}
+	}{moving(ctx, r), r}
 }
 
 // get takes an object for missing only on the store's own word. The client gives NoSuchKey for any 404 that has no XML in it, such
-// as a proxy's. Some proxies strip the store's XML, so a listing decides.
+// as a proxy's. Yet some proxies strip the store's XML, and Amazon answers 403 if s3:ListBucket is limited to a prefix. So a listing decides those.
 func (s *s3) get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	var options minio.GetObjectOptions
 	if length > 0 {
@@ -171,54 +173,58 @@ func (s *s3) get(ctx context.Context, name string, offset, length int64) (io.Rea
 			return nil, err
 		}
 	}
-	for range quickTries {
-		body, _, _, err := s.client.GetObject(ctx, s.bucket, s.key(name), options)
+	var body io.ReadCloser
+	err := insist(ctx, func() (err error) {
+		body, _, _, err = s.client.GetObject(ctx, s.bucket, s.key(name), options)
 		switch reply := minio.ToErrorResponse(err); {
-		case reply.Code != minio.NoSuchKey:
-			return body, s.explain(err)
-		case fromTheStore(reply):
-			return nil, fs.ErrNotExist
+		case reply.Code == minio.NoSuchKey && fromTheStore(reply):
+			return fs.ErrNotExist
+		case reply.Code != minio.NoSuchKey && reply.Code != minio.AccessDenied:
+			return err
 		}
-		keys, err := s.keysFrom(ctx, s.key(name))
-		if err != nil {
-			return nil, fmt.Errorf("reading %s gave a 404 that is not S3's, and listing it failed: %w", name, err)
+		if keys, unlisted := s.keysFrom(ctx, s.key(name)); unlisted == nil && !slices.Contains(keys, s.key(name)) {
+			return fs.ErrNotExist
 		}
-		if !slices.Contains(keys, s.key(name)) {
-			return nil, fs.ErrNotExist
-		}
-	}
-	return nil, fmt.Errorf("the store lists %s, but reading it gives a 404 that is not S3's; is a proxy in the way?", name)
+		return err
+	})
+	return body, s.explain(err)
 }
 
 // delete takes what S3 servers send for success: Amazon 204, some 200, and Google 404 if the object is missing.
 // A proxy's 404 passes too. That can only leave garbage, which the deletion of a checkpoint looks for afterwards.
 func (s *s3) delete(ctx context.Context, name string) error {
-	client := s.client
+	remove := func(client *minio.Core) error {
+		err := client.RemoveObject(ctx, s.bucket, s.key(name), minio.RemoveObjectOptions{})
+		if reply := minio.ToErrorResponse(err); reply.Code == minio.NoSuchKey || reply.StatusCode/100 == http.StatusOK/100 && !fromTheStore(reply) {
+			return nil
+		}
+		return err
+	}
 	if store.IsShared(name) { // If only the answer was lost, a second request would remove what has been put there since.
-		client = s.once
+		return s.explain(remove(s.once))
 	}
-	err := client.RemoveObject(ctx, s.bucket, s.key(name), minio.RemoveObjectOptions{})
-	if reply := minio.ToErrorResponse(err); reply.Code == minio.NoSuchKey || reply.StatusCode/100 == http.StatusOK/100 && !fromTheStore(reply) {
-		return nil
-	}
-	return s.explain(err)
+	return s.explain(insist(ctx, func() error { return remove(s.client) }))
 }
 
 func (s *s3) list(ctx context.Context, dir string) ([]string, error) {
-	keys, err := s.keysFrom(ctx, s.key(dir)+"/")
+	var keys []string
+	err := insist(ctx, func() (err error) {
+		keys, err = s.keysFrom(ctx, s.key(dir)+"/")
+		return err
+	})
 	var names []string
 	for _, key := range keys {
 		if !strings.HasSuffix(key, "/") { // A folder, which some servers and tools keep as an object.
 			names = append(names, path.Base(key))
 		}
 	}
-	return names, err
+	return names, s.explain(err)
 }
 
 func (s *s3) keysFrom(ctx context.Context, prefix string) (keys []string, _ error) {
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, FetchOwner: new(false)}) {
 		if object.Err != nil {
-			return nil, s.explain(object.Err)
+			return nil, object.Err
 		}
 		keys = append(keys, object.Key)
 	}

@@ -14,9 +14,9 @@ import (
 )
 
 // medium is a [store.Bucket] whose calls may hang whatever their context says, as those to a network file system do.
+// A call that is at work, and is not reading or returning bytes, says so with [moved].
 type medium interface {
-	// put calls moved whenever the other side has taken some bytes.
-	put(ctx context.Context, name string, r io.Reader, size int64, moved func()) error
+	put(ctx context.Context, name string, r io.Reader, size int64) error
 	get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 	delete(ctx context.Context, name string) error
 	list(ctx context.Context, dir string) ([]string, error)
@@ -43,7 +43,7 @@ func watch(m medium, buffered int64) watched {
 }
 
 // call leaves f behind, with its context ended, once it has moved nothing for too long.
-func (w watched) call(ctx context.Context, f func(ctx context.Context, moved func()) error) error {
+func (w watched) call(ctx context.Context, onMove func(), f func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	alarm := time.AfterFunc(w.silence, func() { cancel(store.ErrSilent) })
@@ -54,7 +54,10 @@ func (w watched) call(ctx context.Context, f func(ctx context.Context, moved fun
 	done := make(chan error, 1)
 	go func() {
 		defer w.calls.Release(1)
-		done <- f(ctx, func() { alarm.Reset(w.silence) })
+		done <- f(context.WithValue(ctx, movedKey{}, func() {
+			onMove()
+			alarm.Reset(w.silence)
+		}))
 	}()
 	select {
 	case err := <-done:
@@ -88,25 +91,19 @@ func (w watched) Put(ctx context.Context, name string, r io.Reader, size int64) 
 		}
 		defer w.buffers.Release(buffer)
 	}
-	return w.call(ctx, func(ctx context.Context, moved func()) error {
-		count := func() {
-			w.moves.Add(1)
-			moved()
-		}
-		return w.medium.put(ctx, name, io.TeeReader(r, progress(count)), size, count)
-	})
+	return w.call(ctx, func() { w.moves.Add(1) }, func(ctx context.Context) error { return w.medium.put(ctx, name, moving(ctx, r), size) })
 }
 
 func (w watched) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	out, in := io.Pipe()
 	go func() {
-		in.CloseWithError(w.call(ctx, func(ctx context.Context, moved func()) error {
+		in.CloseWithError(w.call(ctx, func() {}, func(ctx context.Context) error {
 			body, err := w.medium.get(ctx, name, offset, length)
 			if err != nil {
 				return err
 			}
 			defer body.Close()
-			_, err = io.Copy(in, io.TeeReader(body, progress(moved)))
+			_, err = io.Copy(in, moving(ctx, body))
 			return err
 		}))
 	}()
@@ -118,12 +115,12 @@ func (w watched) Get(ctx context.Context, name string, offset, length int64) (io
 }
 
 func (w watched) Delete(ctx context.Context, name string) error {
-	return w.call(ctx, func(ctx context.Context, _ func()) error { return w.medium.delete(ctx, name) })
+	return w.call(ctx, func() {}, func(ctx context.Context) error { return w.medium.delete(ctx, name) })
 }
 
 func (w watched) List(ctx context.Context, dir string) ([]string, error) {
 	listed := make(chan []string, 1) // A call that is left behind may still finish.
-	err := w.call(ctx, func(ctx context.Context, _ func()) error {
+	err := w.call(ctx, func() {}, func(ctx context.Context) error {
 		names, err := w.medium.list(ctx, dir)
 		listed <- names
 		return err
@@ -137,6 +134,20 @@ func (w watched) List(ctx context.Context, dir string) ([]string, error) {
 type readCloser struct {
 	io.Reader
 	io.Closer
+}
+
+type movedKey struct{}
+
+// moved tells the watch that the call of a context is at work. The context carries that, since S3's replies are seen only in its client's transport.
+func moved(ctx context.Context) {
+	if f, watching := ctx.Value(movedKey{}).(func()); watching {
+		f()
+	}
+}
+
+// moving counts each read as a move.
+func moving(ctx context.Context, r io.Reader) io.Reader {
+	return io.TeeReader(r, progress(func() { moved(ctx) }))
 }
 
 // progress is called for each piece that is written to it.

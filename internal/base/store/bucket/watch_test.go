@@ -25,7 +25,7 @@ func (s sluggish) Read(b []byte) (int, error) {
 	return copy(b, "x"), nil
 }
 
-func (s sluggish) put(_ context.Context, _ string, r io.Reader, size int64, _ func()) error {
+func (s sluggish) put(_ context.Context, _ string, r io.Reader, size int64) error {
 	_, err := io.Copy(io.Discard, io.TeeReader(iotest.OneByteReader(io.LimitReader(r, size)), progress(func() { time.Sleep(s.perByte) })))
 	return err
 }
@@ -76,7 +76,7 @@ func TestASilentCallIsGivenUpAndASlowOneIsNot(t *testing.T) {
 func TestAWriteThatWasGivenUpNeverAppearsInAFolder(t *testing.T) {
 	dir := t.TempDir()
 	ctx, giveUp := context.WithCancel(t.Context())
-	_ = folder(dir).put(ctx, "a", io.TeeReader(strings.NewReader("late"), progress(giveUp)), 4, nil)
+	_ = folder(dir).put(ctx, "a", io.TeeReader(strings.NewReader("late"), progress(giveUp)), 4)
 	if _, err := os.Stat(filepath.Join(dir, "a")); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("its file gives %v", err)
 	}
@@ -85,7 +85,7 @@ func TestAWriteThatWasGivenUpNeverAppearsInAFolder(t *testing.T) {
 // hung takes nothing.
 type hung struct{ sluggish }
 
-func (hung) put(ctx context.Context, _ string, _ io.Reader, _ int64, _ func()) error {
+func (hung) put(ctx context.Context, _ string, _ io.Reader, _ int64) error {
 	<-ctx.Done()
 	return ctx.Err()
 }
@@ -114,7 +114,7 @@ func TestAWriteOfASharedObjectFailsOnceItsDraftsHaveBeenRemoved(t *testing.T) {
 	const name = "v1/checkpoints/task.tar"
 	f := folder(t.TempDir())
 	overtaken := io.TeeReader(strings.NewReader("late"), progress(func() { _ = os.RemoveAll(f.path(name) + ".drafts") }))
-	err := f.put(t.Context(), name, overtaken, 4, nil)
+	err := f.put(t.Context(), name, overtaken, 4)
 	if _, missing := os.Stat(f.path(name)); err == nil || missing == nil {
 		t.Errorf("it gave %v, and its file %v", err, missing)
 	}

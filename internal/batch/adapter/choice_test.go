@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/batch/retry"
+
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
@@ -54,7 +56,7 @@ func (w *twoNodes) waitsFor() string {
 
 func TestAPodThatEveryLendingNodeRefusesSaysSoAndIsRejectedInTheEnd(t *testing.T) {
 	w := newTwoNodes(t)
-	w.refuse(otherNodesPatience - time.Minute)
+	w.refuse(retry.OtherNodesPatience - time.Minute)
 	if why := w.waitsFor(); !strings.Contains(why, "do not allow this pod's image or user") || len(w.unsent) != maxDisallowed {
 		t.Errorf("after %d requests, it says %q", len(w.unsent), why)
 	}
@@ -66,7 +68,7 @@ func TestAPodThatEveryLendingNodeRefusesSaysSoAndIsRejectedInTheEnd(t *testing.T
 func TestARefusedPodWaitsForABusyNodeThatLendsEnough(t *testing.T) {
 	w := newTwoNodes(t)
 	w.other.Grant.Target, w.other.Grant.Allocated = testSpec.Request, testSpec.Request
-	w.refuse(3 * otherNodesPatience)
+	w.refuse(3 * retry.OtherNodesPatience)
 	w.other.Grant.Allocated = grant.Resources{}
 	w.expectOn("other", "a")
 }
@@ -92,7 +94,7 @@ func TestAfterATakeoverARefusedPodWaitsForNodesThatAreAway(t *testing.T) {
 		if got := refuse(); got != want {
 			t.Errorf("after %d ends, its stage is %d", ends, got)
 		}
-		if w.now = w.now.Add(otherNodesPatience); refuse() != rejected {
+		if w.now = w.now.Add(retry.OtherNodesPatience); refuse() != rejected {
 			t.Errorf("after %d ends, it waits for ever", ends)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
+	"sublet.example/sublet/internal/batch/retry"
 	"sublet.example/sublet/mono"
 )
 
@@ -153,7 +154,7 @@ func newCore(now mono.Time, opened *api.Opened, touch func(uid)) *core {
 		confirmed: from, read: from,
 	}
 	if opened.Head.Seq > 0 || len(opened.Unfinished) > 0 {
-		c.unseenUntil = now.Add(otherNodesPatience)
+		c.unseenUntil = now.Add(retry.OtherNodesPatience)
 	}
 	for i := range opened.Unfinished {
 		r := &opened.Unfinished[i]

@@ -4,6 +4,7 @@ import (
 	"k8s.io/utils/lru"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/batch/retry"
 )
 
 // maxSignalledWorks bounds the works whose deaths by a signal are remembered.
@@ -53,8 +54,6 @@ func (s signals) blame(p *pod, end container.End) container.End {
 	case p.signalled.row:
 		deaths += p.signalled.deaths
 	}
-	if r.deaths = max(r.deaths, deaths); deaths >= container.MaxSignalled {
-		end.Reason = container.Exited
-	}
-	return end
+	r.deaths = max(r.deaths, deaths)
+	return retry.AfterSignals(end, deaths)
 }

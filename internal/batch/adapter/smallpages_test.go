@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/batch/retry"
+
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
@@ -89,7 +91,7 @@ func TestAPodThatWouldOnlyBeKilledWaitsForANodeThatHoldsItsSmallPages(t *testing
 func TestAPodThatNoNodeCanHoldIsTriedAgainAfterHours(t *testing.T) {
 	w := newPackedPool(t)
 	w.expectOn("", w.submit("third", "large"))
-	w.now = w.now.Add(needLife)
+	w.now = w.now.Add(retry.SmallPagesLife)
 	w.core.needs.expire(w.now)
 	w.expectOn("node", "third")
 }

@@ -32,7 +32,7 @@ type Ticket struct {
 // laneKey is what the tasks of a lane share.
 type laneKey struct {
 	Shape
-	Aversion
+	Constraint
 }
 
 // lane holds the waiting tasks of one shape, oldest first.
@@ -51,16 +51,16 @@ type lane struct {
 
 // place is a lane's place in line. It repeats what a search needs, so that a search stays in one array.
 type place struct {
-	request  grant.Resources
-	priority int32
-	averse   bool  // Its lane has an Aversion.
-	number   int64 // Of the lane's head.
-	lane     *lane
+	request     grant.Resources
+	priority    int32
+	constrained bool  // Its lane has a Constraint.
+	number      int64 // Of the lane's head.
+	lane        *lane
 }
 
 // fits reports whether the lane's tasks can have some room, on a node if that is not nil.
 func (p *place) fits(room grant.Resources, on *node) bool {
-	return p.request.Fits(room) && (!p.averse || on == nil || !p.lane.shuns(on))
+	return p.request.Fits(room) && (!p.constrained || on == nil || !p.lane.shuns(on))
 }
 
 const (
@@ -149,7 +149,7 @@ func (q *line) advance(l *lane) {
 	q.unseat(l)
 	if l.head = l.head.next; l.head != nil {
 		q.seat(l)
-	} else if q.busy--; len(q.lanes) > q.busy+maxIdleLanes || l.Nodes != nil {
+	} else if q.busy--; len(q.lanes) > q.busy+maxIdleLanes || l.Refusers != nil {
 		delete(q.lanes, l.laneKey)
 	}
 	if root := q.behind.root; root != nil && len(q.order) < frontLanes {
@@ -172,7 +172,7 @@ func (q *line) seat(l *lane) {
 }
 
 func (l *lane) place() place {
-	return place{l.Request, l.Priority, l.Aversion != Aversion{}, l.head.number, l}
+	return place{l.Request, l.Priority, l.Constraint != Constraint{}, l.head.number, l}
 }
 
 // search returns the first position whose lane does not go before p.

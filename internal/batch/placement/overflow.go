@@ -31,7 +31,7 @@ type branch struct {
 func (o *overflow) insert(l *lane) {
 	o.serial++
 	rank := o.serial * 0x9e3779b97f4a7c15
-	l.branch = &branch{least: l.Request, first: l.place(), own: l.place(), rank: (rank ^ rank>>32) * 0xbf58476d1ce4e5b9, shunsOlder: l.Older}
+	l.branch = &branch{least: l.Request, first: l.place(), own: l.place(), rank: (rank ^ rank>>32) * 0xbf58476d1ce4e5b9, shunsOlder: l.shunsOlder()}
 	o.root = o.root.with(l.branch)
 }
 
@@ -50,7 +50,7 @@ func (p *place) ahead(other *place) bool { return other == nil || comparePlaces(
 
 func (t *branch) search(room grant.Resources, on *node, best *place) *place {
 	switch {
-	case t == nil || !t.least.Fits(room) || t.shunsOlder && on != nil && on.Older || !t.first.ahead(best):
+	case t == nil || !t.least.Fits(room) || t.shunsOlder && on != nil && on.older || !t.first.ahead(best):
 		return best
 	case t.first.fits(room, on):
 		return &t.first
@@ -114,7 +114,7 @@ func join(low, high *branch) *branch {
 
 // summed works out afresh what t knows of its subtree, and returns t.
 func (t *branch) summed() *branch {
-	t.first, t.least, t.shunsOlder = t.own, t.own.request, t.own.averse && t.own.lane.Older
+	t.first, t.least, t.shunsOlder = t.own, t.own.request, t.own.constrained && t.own.lane.shunsOlder()
 	for _, child := range t.below {
 		if child != nil {
 			t.count(child)

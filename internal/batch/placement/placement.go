@@ -20,6 +20,7 @@ import (
 	"slices"
 	"time"
 
+	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
@@ -30,8 +31,15 @@ type Room struct {
 	Free    grant.Resources // For new work now.
 	Target  grant.Resources // What would be free with nothing on it.
 	Outlook grant.Outlook
-	Older   bool // See [Aversion].
+	Node    *session.Node // What a [Constraint] is checked against. Without it, the node suits every task.
 }
+
+// RoomOn returns the Room of a session's node, on which so much is free.
+func RoomOn(n *session.Node, free grant.Resources) Room {
+	return Room{Free: free, Target: n.Grant.Target, Outlook: n.Grant.Outlook, Node: n}
+}
+
+func (r *Room) isOlder() bool { return r.Node != nil && r.Node.Grant.Level < grant.CurrentLevel }
 
 type node struct {
 	Room
@@ -40,6 +48,7 @@ type node struct {
 	cell     *cell // Nil while it is not in the index: it is full or claimed.
 	position int   // In its cell, or in Placer.claimed.
 	grown    bool  // It is in Placer.grown.
+	older    bool  // It is of an older release, and so belongs in Placer.older.
 
 	claim     *lane           // The lane that it is kept for, or nil.
 	claimedAt mono.Time       // When it was claimed, or leastHeld last fell.
@@ -67,14 +76,14 @@ func (n *node) took(now mono.Time, l *lane) {
 // Placer matches tasks with nodes. T is the caller's own record of a task. It is deterministic, and not safe for
 // concurrent use.
 type Placer[T any] struct {
-	// AversionOf is asked of each task that enters the line. Optional.
-	AversionOf func(T) Aversion
+	// ConstraintOf is asked of each task that enters the line. Optional.
+	ConstraintOf func(T) Constraint
 
 	teams []*team
 	turns []*team // Those with tasks in line, lowest level first.
 	nodes []*node
 	index index
-	older index // The nodes that are Older are in this one instead.
+	older index // The nodes of older releases are in this one instead, since they may be most, and a lane may shun them all.
 
 	grown   fifo[*node] // Nodes that may fit a waiting task.
 	fresh   fifo[*lane] // Lanes that may fit a node that has not grown.
@@ -196,9 +205,9 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 	}
 	n := p.nodes[index]
 	grew := !room.Free.Fits(n.Free)
-	if room.Older != n.Older {
+	if room.isOlder() != n.older {
 		p.indexOf(n).remove(n)
-		grew = true
+		n.older, grew = !n.older, true
 	}
 	p.steady.add(&n.Room, -1)
 	p.steady.add(&room, 1)

@@ -14,9 +14,8 @@ import (
 type job struct {
 	Ticket
 	Shape
-	name       string
-	shunsOlder bool
-	shuns      NodeSet
+	name string
+	Constraint
 }
 
 func size(cpu, gib float64) grant.Resources {
@@ -30,7 +29,7 @@ type rig struct {
 
 func newRig() *rig {
 	r := &rig{New[*job](), 1}
-	r.AversionOf = func(j *job) Aversion { return Aversion{j.shunsOlder, j.shuns} }
+	r.ConstraintOf = func(j *job) Constraint { return j.Constraint }
 	return r
 }
 

@@ -116,10 +116,10 @@ func (p *Placer[T]) nodeFor(l *lane) *node {
 	var best *node
 	var most float64
 	found := p.index.roomiest(l.Request, buffer[:0:choices])
-	if p.older.rows != 0 && !l.Older {
+	if p.older.rows != 0 && !l.shunsOlder() {
 		found = append(found, p.older.roomiest(l.Request, buffer[choices:choices])...)
 	}
-	if l.Nodes != nil {
+	if l.Constraint != (Constraint{}) {
 		found = p.passOver(l, found)
 	}
 	for _, n := range found {

@@ -44,7 +44,7 @@ type team struct {
 // want is what a lane asks of a node.
 type want struct {
 	request grant.Resources
-	Aversion
+	Constraint
 }
 
 func (p *Placer[T]) team(id Team) *team {
@@ -134,7 +134,7 @@ func (p *Placer[T]) allowance(t *team) grant.Resources {
 }
 
 func (p *Placer[T]) isPlaceable(t *team, at *place) bool {
-	key := want{at.request, at.lane.Aversion}
+	key := want{at.request, at.lane.Constraint}
 	placeable, known := t.placeable[key]
 	if !known {
 		placeable = slices.ContainsFunc(p.nodes, func(n *node) bool { return at.fits(n.Target, n) })

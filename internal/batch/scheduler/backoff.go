@@ -6,16 +6,8 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/batch/retry"
 	"sublet.example/sublet/mono"
-)
-
-const (
-	// A kill for memory is early if it comes within this long of the start.
-	earlyKill = time.Minute
-	// From the second early kill in a row a task waits: firstBackoff, then backoffFactor times longer each time, up to lastBackoff.
-	firstBackoff  = 10 * time.Second
-	backoffFactor = 8
-	lastBackoff   = 6 * time.Hour
 )
 
 // backoffs holds the tasks that wait outside the line, soonest first. A killed task goes to the front of the line, so one
@@ -40,25 +32,19 @@ func (b *backoffs) Pop() any {
 	return v
 }
 
-// retryKilled is retry for a task whose present container was disrupted.
-func (c *Core) retryKilled(now mono.Time, t *task, why container.Reason) {
+// retryKilled is runAgain for a task whose present container was disrupted.
+func (c *Core) retryKilled(now mono.Time, t *task) {
 	var wait time.Duration
-	switch {
-	case t.filledDisk(): // Each try kills all of a node's batch, however late it comes.
-		wait = max(firstBackoff, t.nextBackoff)
-		t.nextBackoff = min(backoffFactor*wait, lastBackoff)
-	case t.learnNeed(): // It will be sent only to a roomier node, so there is nothing to wait for.
-	case why == container.NodeFault: // It says nothing of the task. Two that fill a disk together are named in turn.
-	case why != container.ReclaimedMemory && why != container.KernelOOM:
-		t.nextBackoff = 0
-	case t.startedAt == 0: // An earlier session started it, so the kill may have been early or not.
-	case now.Sub(t.startedAt) >= earlyKill:
-		t.nextBackoff = 0
-	default:
-		wait, t.nextBackoff = t.nextBackoff, min(max(firstBackoff, backoffFactor*t.nextBackoff), lastBackoff)
+	if !t.learnNeed() { // Otherwise it will be sent only to a roomier node, so there is nothing to wait for.
+		ran := retry.UnknownRun
+		if t.startedAt != 0 {
+			ran = now.Sub(t.startedAt)
+		}
+		wait, t.nextBackoff = retry.Backoff(t.End, ran, t.nextBackoff)
 	}
 	c.note(t)
-	if c.retry(now, t); wait > 0 {
+	c.runAgain(now, t)
+	if wait > 0 {
 		c.backOff(t, now.Add(wait))
 	}
 }
@@ -70,10 +56,8 @@ func (t *task) filledDisk() bool {
 
 // backOff does nothing to a task that was cancelled meanwhile.
 func (c *Core) backOff(t *task, until mono.Time) {
-	if t.state == Queued {
-		c.placer.Remove(&t.ticket)
-		t.backingOff = true
-		c.counts.BackingOff++
+	if t.phase.queued() {
+		c.setPhase(t, backingOff)
 		heap.Push(&c.backoffs, backoff{t, until})
 	}
 }
@@ -81,7 +65,7 @@ func (c *Core) backOff(t *task, until mono.Time) {
 // endBackoffs puts back in line the tasks whose wait is over.
 func (c *Core) endBackoffs(now mono.Time) {
 	for len(c.backoffs) > 0 && c.backoffs[0].until <= now {
-		if first := &c.backoffs[0]; first.task.backingOff && c.fitsNowhere(now, first.task) {
+		if first := &c.backoffs[0]; first.task.phase == backingOff && c.fitsNowhere(now, first.task) {
 			first.until, first.task.unheldAt = now.Add(lookAgain), cmp.Or(first.task.unheldAt, now)
 			heap.Fix(&c.backoffs, 0)
 		} else {
@@ -106,19 +90,9 @@ func (c *Core) passRoomOn(ended *task) {
 // endFirstBackoff reports whether the first task was still waiting.
 func (c *Core) endFirstBackoff() bool {
 	t := heap.Pop(&c.backoffs).(backoff).task
-	if !t.backingOff {
+	if t.phase != backingOff {
 		return false
 	}
-	c.leaveLine(t)
 	c.requeue(t)
 	return true
-}
-
-// leaveLine takes a task out of the line, or out of its backoff, if it is in either.
-func (c *Core) leaveLine(t *task) {
-	c.placer.Remove(&t.ticket)
-	if t.backingOff {
-		t.backingOff = false
-		c.counts.BackingOff--
-	}
 }

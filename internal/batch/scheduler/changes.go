@@ -60,11 +60,11 @@ func (c *Core) Saved(now mono.Time, changes Changes) {
 	c.saved = changes.Mark
 	for i, added := range changes.Added {
 		t := c.unstored[i]
-		if t.state.Final() {
+		if t.phase != held {
 			continue
 		}
 		c.observer.Arrived(now, t.id, added.Spec)
-		c.placer.Add(&t.ticket, t, t.shape)
+		c.enqueue(t, c.placer.Add)
 		if c.heldSize+grant.Bytes(t.specSize) <= c.mayHold() {
 			c.holdSpec(t, added.Spec)
 		}
@@ -80,7 +80,7 @@ func (c *Core) Saved(now mono.Time, changes Changes) {
 // Replay takes stored states, from the start of the queue or as another Core saves them. It is for a Core that has had no session.
 func (c *Core) Replay(mark Mark, tasks ...Task) {
 	c.next, c.counts.Submitted, c.read, c.saved = max(1, mark.Next), mark.Submitted, mark.Read, mark
-	c.restores = mark.restores
+	c.restores, c.firstOwn = mark.restores, c.next
 	for i := range tasks {
 		from := &tasks[i]
 		t := c.tasks[from.ID]
@@ -103,9 +103,8 @@ func (c *Core) restore(t *task, from *Task) {
 		}
 		t = &task{id: from.ID, job: c.lastJob, shape: from.Shape, specSize: from.specSize, keyed: from.keyed, named: from.named}
 		t.shape.Team = t.job.team
-		if c.admit(t); !t.job.held {
-			c.placer.Add(&t.ticket, t, t.shape)
-		}
+		c.admit(t)
+		c.enqueue(t, c.placer.Add)
 	}
 	if from.Cancelling {
 		c.markCancelling(t)
@@ -119,8 +118,7 @@ func (c *Core) restore(t *task, from *Task) {
 	if from.collecting {
 		c.startCollecting(t)
 		t.Node = from.Node
-	} else if t.collecting {
-		c.stopCollecting(t)
+	} else if t.phase == collecting {
 		c.requeue(t)
 	}
 }

@@ -110,7 +110,7 @@ func (c *Core) doSlice(now mono.Time, j *job) {
 func (c *Core) addSlice(j *job, work *chore) {
 	for range min(sliceTasks, j.row.GetMissing()) {
 		index := j.row.GetJob().GetTasks() - j.row.GetMissing()
-		t := &task{id: j.ID + TaskID(index), job: j, shape: work.shape, fresh: true}
+		t := &task{id: j.ID + TaskID(index), job: j, shape: work.shape}
 		if work.partOf != nil {
 			part := work.partOf(int(index))
 			t.specSize = int32(partSize(part))

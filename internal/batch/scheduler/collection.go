@@ -63,18 +63,9 @@ func (c *Core) addExit(now mono.Time, t *task) {
 }
 
 func (c *Core) startCollecting(t *task) {
-	c.leaveLine(t)
+	c.setPhase(t, collecting)
 	c.dropSpec(t)
-	c.charge(t, false)
-	c.move(t, Running)
-	t.Container, t.collecting, c.collecting[t.id] = "", true, t
-}
-
-func (c *Core) stopCollecting(t *task) {
-	if t.collecting {
-		t.collecting = false
-		delete(c.collecting, t.id)
-	}
+	t.Container = ""
 }
 
 // ResumeCollection takes up what an earlier leader left. Call it once, after the last [Core.Replay].
@@ -161,13 +152,13 @@ func (c *Core) OutputLost(now mono.Time, e Exit, why error) {
 	t.Kills++
 	c.counts.Kills++
 	c.dropping[t.id] = true
-	c.stopCollecting(t)
+	c.setPhase(t, held)
 	c.note(t)
 	if stray := c.strays[t.id]; stray != nil {
 		delete(c.strays, t.id)
 		c.adopt(now, stray)
 	} else {
-		c.retry(now, t)
+		c.runAgain(now, t)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
+	"sublet.example/sublet/internal/batch/retry"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -62,7 +63,9 @@ type Core struct {
 	tasks      map[TaskID]*task
 	cancelling map[TaskID]*task // Those of the tasks that are.
 	lastJob    *job             // For Replay to share.
-	counts     Counts
+	firstOwn   TaskID           // The tasks from here on were submitted to this Core.
+	counts     Counts           // Counts adds those that follow from inPhase.
+	inPhase    [phases]int      // That of gone means nothing.
 	backoffs   backoffs
 	finder     session.Finder
 	// refusedTasks has a task for each set of refusers, by when to look at that next.
@@ -95,7 +98,7 @@ func NewCore(queue string, observer Observer) *Core {
 		observer = Unobserved{}
 	}
 	placer := placement.New[*task]()
-	placer.AversionOf = (*task).aversion
+	placer.ConstraintOf = (*task).constraint
 	return &Core{
 		observer: observer, placer: placer, queue: queue, next: 1,
 		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(job),
@@ -140,13 +143,11 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 		return
 	case t.hasCounted(r.ID): // It ended after the ledger's backup.
 		return
-	case t.collecting:
+	case t.phase == collecting:
 		c.strays[t.id] = r
 		return
 	}
-	c.leaveLine(t)
-	c.move(t, Running)
-	c.charge(t, true)
+	c.setPhase(t, running)
 	c.markStarted(t)
 	c.jobStarted(now, t.job)
 	if t.Container, t.Node = r.ID, r.Node; t.Last != r.ID {
@@ -170,17 +171,17 @@ func (c *Core) leaveSession() {
 	c.finder = session.Finder{}
 	clear(c.strays)
 	c.dropPicks()
-	if c.counts.ByState[Starting]+c.counts.ByState[Running] == 0 {
+	if c.inPhase[starting]+c.inPhase[running] == 0 {
 		return
 	}
-	for _, t := range slices.Backward(sorted(c.tasks, func(t *task) bool { return t.state != Queued && !t.collecting })) {
+	for _, t := range slices.Backward(sorted(c.tasks, func(t *task) bool { return t.phase == starting || t.phase == running })) {
 		c.requeue(t)
 	}
 }
 
 // Changed tells placement.
 func (c *Core) Changed(now mono.Time, n *session.Node) {
-	c.placer.SetNode(now, n.Index, placement.Room{Free: c.room(n), Target: n.Grant.Target, Outlook: n.Grant.Outlook, Older: n.Grant.Level < grant.CurrentLevel})
+	c.placer.SetNode(now, n.Index, placement.RoomOn(n, c.room(n)))
 }
 
 // Prefetch implements [session.Prefetcher].
@@ -236,21 +237,21 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		if !ok {
 			return
 		}
-		switch c.charge(t, true); {
-		case t.refusedBy().refused(s.Nodes()[index]):
-			c.Changed(now, s.Nodes()[index])
-			c.divert(t)
+		c.setPhase(t, loading)
+		switch node := s.Nodes()[index]; {
+		case !t.constraint().Allows(node): // Its job's refusers have grown since it entered the line.
+			c.Changed(now, node)
+			c.enqueue(t, c.placer.Divert)
 		case !s.Admits(c.picked.Add(t.shape.Request)):
-			c.Changed(now, s.Nodes()[index])
-			c.putBack(t)
+			c.Changed(now, node)
+			c.enqueue(t, c.placer.PutBack)
 			return
 		case c.held[t.id] == nil:
 			c.pick(t, index)
-		case c.tooOldFor(t, s.Nodes()[index]):
-			c.Changed(now, s.Nodes()[index])
-			c.shunOlder(t)
+		case c.divertIfTooOld(t, node):
+			c.Changed(now, node)
 		default:
-			c.start(now, t, s.Nodes()[index])
+			c.start(now, t, node)
 		}
 	}
 }
@@ -259,7 +260,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 func (c *Core) endCancelled(now mono.Time) {
 	for _, id := range slices.Sorted(maps.Keys(c.cancelling)) {
 		c.inTurn(now, func(now mono.Time) {
-			if t := c.tasks[id]; t != nil && t.state == Queued {
+			if t := c.tasks[id]; t != nil && t.phase.queued() {
 				c.finish(now, t, Cancelled)
 			}
 		})
@@ -275,10 +276,9 @@ func (c *Core) start(now mono.Time, t *task, node *session.Node) {
 	}
 	t.requests++
 	t.checkpoint.used = spec.Checkpoint != ""
-	t.fresh = false
 	c.id = appendID(c.id[:0], c.queue, t.id, c.word, t.requests)
 	t.Container, t.Node, t.nodeIndex = container.ID(c.id), node.Grant.Node, node.Index
-	c.move(t, Starting)
+	c.setPhase(t, starting)
 	if err := c.session.Allocate(now, t.Container, node, spec); err != nil {
 		// A stored spec that an older version allowed.
 		c.Changed(now, node)
@@ -302,7 +302,7 @@ func (c *Core) takeAnswer(now mono.Time, answer *api.Answer) {
 	switch {
 	case t == nil || t.Container != answer.ID:
 	case answer.Outcome == api.Acknowledged:
-		c.move(t, Running)
+		c.setPhase(t, running)
 		c.dropSpec(t)
 		t.refusers = nil
 		t.Last, t.Started, t.startedAt = answer.ID, c.wall(now), now
@@ -323,7 +323,7 @@ func (c *Core) refused(now mono.Time, t *task, why container.Refusal) {
 		c.disallow(now, t, c.link.Node(t.Node))
 	}
 	t.Container, t.Node = "", ""
-	c.retry(now, t)
+	c.runAgain(now, t)
 }
 
 // Ended finishes a task, or puts it back in line if its container was disrupted or its job retries it.
@@ -341,7 +341,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	if t == nil || t.hasCounted(r.ID) {
 		return
 	}
-	if t.collecting {
+	if t.phase == collecting {
 		c.endStray(now, t, r)
 		return
 	}
@@ -369,7 +369,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 		t.Kills++
 		c.counts.Kills++
 		if present {
-			c.retryKilled(now, t, r.End.Reason)
+			c.retryKilled(now, t)
 		} else {
 			c.note(t)
 		}
@@ -378,7 +378,8 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	c.passRoomOn(t)
 	if t.mayRetry(r.End) {
 		t.Retries++
-		if c.note(t); present {
+		c.note(t)
+		if present {
 			c.requeue(t)
 		}
 		return
@@ -399,11 +400,9 @@ func (t *task) blameForSignals(r *container.Record) *container.Record {
 	if r.End.Cause != container.CauseSignal {
 		return r
 	}
-	if t.signalled = min(t.signalled+1, maxSignalled); t.signalled < maxSignalled {
-		return r
-	}
+	t.signalled = min(t.signalled+1, maxSignalled)
 	own := *r
-	own.End.Reason = container.Exited
+	own.End = retry.AfterSignals(r.End, int(t.signalled))
 	return &own
 }
 
@@ -417,8 +416,8 @@ func outcome(end container.End) State {
 	return Failed
 }
 
-// retry puts back in line a task whose container is gone, unless the task was cancelled meanwhile.
-func (c *Core) retry(now mono.Time, t *task) {
+// runAgain puts back in line a task whose container is gone, unless the task was cancelled meanwhile.
+func (c *Core) runAgain(now mono.Time, t *task) {
 	if t.cancelling {
 		c.finish(now, t, Cancelled)
 		return
@@ -426,29 +425,12 @@ func (c *Core) retry(now mono.Time, t *task) {
 	c.requeue(t)
 }
 
+// requeue puts a task that has no container any more at the front of its lane.
 func (c *Core) requeue(t *task) {
-	c.move(t, Queued)
-	c.charge(t, false)
 	if t.tries != nil {
 		t.Container, t.Node, t.startedAt = "", "", 0
 	}
-	if t.mayStart() {
-		c.placer.Return(&t.ticket, t, t.shape)
-	}
-}
-
-// putBack is requeue for a task that has left the line, and was sent to no node.
-func (c *Core) putBack(t *task) {
-	if c.charge(t, false); t.mayStart() {
-		c.placer.PutBack(&t.ticket, t, t.shape)
-	}
-}
-
-// divert is putBack for a task that shuns the node which it was offered.
-func (c *Core) divert(t *task) {
-	if c.charge(t, false); t.mayStart() {
-		c.placer.Divert(&t.ticket, t, t.shape)
-	}
+	c.enqueue(t, c.placer.Return)
 }
 
 // taskOf returns the task of a container, with its tries, or nil if that is over.

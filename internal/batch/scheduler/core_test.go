@@ -270,6 +270,7 @@ func TestEveryStoredTaskFinishesExactlyOnceAcrossCrashes(t *testing.T) {
 			case len(running) > 0:
 				w.end(running[random.IntN(len(running))], []container.Reason{container.Exited, container.ReclaimedCPU}[n%2], 0)
 			}
+			w.wantTrueCounts()
 			live := map[TaskID]bool{}
 			for _, id := range w.running() {
 				if _, task := TaskOf(id); live[task] || len(live) == 3 {

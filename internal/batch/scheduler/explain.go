@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/retry"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -16,7 +17,7 @@ const tooOld = "the nodes that it would fit, or their brokers, are older than th
 func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 	t := c.tasks[id]
 	switch {
-	case t == nil || t.state != Queued:
+	case t == nil || !t.phase.queued():
 		return pb.WaitReason_WAIT_REASON_UNSPECIFIED, ""
 	case t.job.held && len(t.job.row.GetJob().GetAfter()) > 0:
 		others := strings.Trim(fmt.Sprint(t.job.row.GetJob().GetAfter()), "[]")
@@ -25,15 +26,15 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_NO_SESSION, "the scheduler has no session with the brokers, or hears from none, so it can neither start the task nor tell whether it runs"
 	case c.fitsNowhere(now, t):
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, c.explainSmallPages(now, t)
-	case t.backingOff && t.unheldAt != 0:
+	case t.phase == backingOff && t.unheldAt != 0:
 		return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf("it needs at least %v in small pages, and other tasks hold the room on the nodes that can hold that", c.need(now, t))
-	case t.backingOff && t.filledDisk():
+	case t.phase == backingOff && t.filledDisk():
 		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
 			"its last node had too little disk for it, so it waits another %v. The node said: %s", c.backoffs.until(t).Sub(now).Round(time.Second), t.End.Detail)
-	case t.backingOff:
+	case t.phase == backingOff:
 		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
 			"several times in a row, a node killed it for memory within %v of its start, so it waits another %v. The last one said: %s",
-			earlyKill, c.backoffs.until(t).Sub(now).Round(time.Second), t.End.Detail)
+			retry.EarlyKill, c.backoffs.until(t).Sub(now).Round(time.Second), t.End.Detail)
 	}
 	return c.explainRoom(t)
 }
@@ -43,11 +44,11 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 	var lent, most grant.Resources
 	var large, lagging, older, refusing int
 	for _, n := range c.session.Nodes() {
-		if n.Grant.Level < grant.CurrentLevel && t.shunsOlder {
+		if n.Grant.Level < t.level {
 			older += oneIf(request.Fits(n.Grant.Target))
 			continue
 		}
-		if t.refusedBy().refused(n) {
+		if !t.constraint().Allows(n) {
 			refusing += oneIf(request.Fits(n.Grant.Target))
 			continue
 		}
@@ -62,13 +63,13 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, tooOld
 	case large == 0 && refusing > 0:
 		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, fmt.Sprintf(
-			"the nodes that lend enough for it (%d) do not allow its image or user. It fails once no other has lent enough for %.0f minutes", refusing, otherNodesPatience.Minutes())
+			"the nodes that lend enough for it (%d) do not allow its image or user. It fails once no other has lent enough for %.0f minutes", refusing, retry.OtherNodesPatience.Minutes())
 	case lent.CPU == 0 || lent.Memory == 0:
 		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, "no node of the pool lends both CPU and memory now"
 	case large == 0:
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, fmt.Sprintf(
 			"it requests %v, and no node lends that much; the most on any is %v cores, and %v", request, most.CPU, most.Memory)
-	case !c.placer.Allows(t, t.shape) && !t.charged:
+	case !c.placer.Allows(t, t.shape) && t.phase != loading:
 		detail := fmt.Sprintf("team %s holds %v, and its quota is %s", t.job.teamName(), used, quotaText(quota))
 		if quota.Admits(used.Add(request)) {
 			detail += ". The rest is kept for a larger task that is first in its line"

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/batch/retry"
+
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/knownbug"
 )
@@ -21,8 +23,8 @@ func TestATaskThatFillsADiskWaitsAndItsNeighbourDoesNot(t *testing.T) {
 		w.hear()
 	}
 	w.settle()
-	for i, wait := range []time.Duration{firstBackoff, backoffFactor * firstBackoff} {
-		w.run(earlyKill)
+	for i, wait := range []time.Duration{retry.FirstBackoff, retry.BackoffFactor * retry.FirstBackoff} {
+		w.run(retry.EarlyKill)
 		fault(neighbour, 0)
 		fault(filler, container.CauseFilledDisk)
 		if _, why := w.Explain(w.now, filler); !strings.Contains(why, "too little disk for it, so it waits another "+wait.String()) {

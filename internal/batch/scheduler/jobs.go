@@ -169,8 +169,8 @@ func (c *Core) release(stored *pb.JobRow) {
 	}
 	j.held = false
 	c.eachTaskOf(j, func(t *task) {
-		if t.state == Queued && t.mayStart() && !t.backingOff {
-			c.placer.Add(&t.ticket, t, t.shape)
+		if t.phase == held {
+			c.enqueue(t, c.placer.Add)
 		}
 	})
 }

@@ -39,7 +39,12 @@ type Counts struct {
 // Counts returns the present counts.
 func (c *Core) Counts() Counts {
 	counts := c.counts
-	counts.ByState[Queued] -= counts.BackingOff
+	counts.BackingOff = c.inPhase[backingOff]
+	for p := held; p < phases; p++ {
+		if p != backingOff {
+			counts.ByState[p.state()] += c.inPhase[p]
+		}
+	}
 	return counts
 }
 
@@ -59,7 +64,7 @@ func (c *Core) SkipTo(id TaskID) { c.next = max(c.next, id) }
 func (c *Core) Submit(now mono.Time, owner string, tasks ...Submission) TaskID {
 	job := c.plainJob(Job{ID: c.next, Owner: owner, Team: c.teamOf(owner), Submitted: c.wall(now)})
 	for _, s := range tasks {
-		t := &task{id: c.next, job: job, shape: placement.ShapeOf(s.Spec), specSize: int32(sizeOf(s.Spec)), keyed: s.Key != "", fresh: true}
+		t := &task{id: c.next, job: job, shape: placement.ShapeOf(s.Spec), specSize: int32(sizeOf(s.Spec)), keyed: s.Key != ""}
 		t.shape.Team, t.named = job.team, len(s.Spec.Outputs) > 0 || !s.DiscardOutput
 		c.next++
 		c.add(t)
@@ -84,7 +89,7 @@ func (c *Core) add(t *task) {
 func (c *Core) Cancel(now mono.Time, id TaskID) {
 	switch t := c.tasks[id]; {
 	case t == nil || t.cancelling:
-	case t.state == Queued && (c.session != nil || t.fresh):
+	case t.phase.queued() && (c.session != nil || c.neverAsked(t)):
 		c.finish(now, t, Cancelled)
 	default:
 		c.markCancelling(t)
@@ -93,6 +98,11 @@ func (c *Core) Cancel(now mono.Time, id TaskID) {
 			c.stops = append(c.stops, t.Container)
 		}
 	}
+}
+
+// neverAsked reports whether a task was submitted to this Core, and no node was asked to run it.
+func (c *Core) neverAsked(t *task) bool {
+	return t.id >= c.firstOwn && (t.tries == nil || t.requests == 0)
 }
 
 // Get returns a task, if it is unfinished.
@@ -104,28 +114,11 @@ func (c *Core) Get(id TaskID) (Task, bool) {
 }
 
 func (c *Core) admit(t *task) {
-	t.state, c.tasks[t.id] = Queued, t
-	c.counts.ByState[Queued]++
+	c.tasks[t.id] = t
+	c.setPhase(t, held)
 	c.counts.Unstarted++
 	c.counts.SpecBytes += grant.Bytes(t.specSize)
 }
-
-func (c *Core) move(t *task, to State) {
-	c.counts.ByState[t.state]--
-	c.counts.ByState[to]++
-	t.job.running -= t.underway()
-	t.state = to
-	t.job.running += t.underway()
-}
-
-func (c *Core) markCancelling(t *task) {
-	t.job.running += 1 - t.underway()
-	t.cancelling, c.cancelling[t.id] = true, t
-	c.leaveLine(t)
-}
-
-// underway is 1 for a task that its job counts as running. One that is being cancelled may still run, and waits for no room.
-func (t *task) underway() uint32 { return uint32(oneIf(t.state != Queued || t.cancelling)) }
 
 func (c *Core) markStarted(t *task) {
 	if !t.started {
@@ -135,11 +128,11 @@ func (c *Core) markStarted(t *task) {
 }
 
 func (c *Core) finish(now mono.Time, t *task, state State) {
-	t.named = t.collecting // Only these have output in the queue, which takes a range deletion to forget.
+	t.named = t.phase == collecting // Only these have output in the queue, which takes a range deletion to forget.
 	c.remove(t)
 	c.counts.ByState[state]++
-	t.state, t.cancelling = state, false
 	final := t.view()
+	final.State, final.Cancelling = state, false
 	final.Container, final.counted, final.countedBefore, final.Finished = "", "", "", c.wall(now)
 	final.strikes = strikes{}
 	c.unsaved.Tasks, c.weight = append(c.unsaved.Tasks, final), c.weight+rowWeight
@@ -149,14 +142,11 @@ func (c *Core) finish(now mono.Time, t *task, state State) {
 }
 
 func (c *Core) remove(t *task) {
-	c.leaveLine(t)
+	c.setPhase(t, gone)
 	c.dropSpec(t)
-	c.charge(t, false)
-	t.job.running -= t.underway()
 	if t.tries == nil || !t.started {
 		c.counts.Unstarted--
 	}
-	c.counts.ByState[t.state]--
 	c.counts.SpecBytes -= grant.Bytes(t.specSize)
 	delete(c.tasks, t.id)
 	delete(c.cancelling, t.id)
@@ -164,7 +154,6 @@ func (c *Core) remove(t *task) {
 		c.stops = append(c.stops, stray.ID)
 		delete(c.strays, t.id)
 	}
-	c.stopCollecting(t)
 }
 
 func sizeOf(spec *container.Spec) grant.Bytes { return grant.Bytes(apipb.SpecSize(spec)) }

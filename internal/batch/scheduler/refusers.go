@@ -7,14 +7,12 @@ import (
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
+	"sublet.example/sublet/internal/batch/retry"
 	"sublet.example/sublet/mono"
 )
 
 const (
-	// otherNodesPatience is how long a task waits for a node that has not refused it, while none of those lends enough.
-	otherNodesPatience = placement.Recall
 	// lastCall is how much longer it waits once there is no hope, for the grants that are on their way.
 	lastCall = 4 * time.Second
 	// quickRefusals is how many refused jobs and single tasks may wait before a refusal rests its node. Each has a lane, which
@@ -28,24 +26,11 @@ const (
 // Placement offers the tasks none of those nodes, and they fail by the clock. So they keep their places in line, and take no room
 // and no turn from others.
 type refusers struct {
-	core      *Core
-	links     map[int]grant.Epoch // By node. One that has linked again may have other settings.
-	hopefulAt mono.Time           // The latest of the first refusal, the end of a container, and a time when another node lent enough, or none of these.
-	until     mono.Time           // When to weigh them again.
-	hopeless  bool                // As last weighed.
-	failedTo  uint32              // How many of the tasks failSome has been through.
-}
-
-// Has implements [placement.NodeSet].
-func (r *refusers) Has(node int) bool { return r.refused(r.core.link.Nodes()[node]) }
-
-// refused may be asked of nil.
-func (r *refusers) refused(n *session.Node) bool {
-	if r == nil {
-		return false
-	}
-	epoch, refused := r.links[n.Index]
-	return refused && epoch == n.Grant.Version.Epoch
+	placement.Refusers
+	hopefulAt mono.Time // The latest of the first refusal, the end of a container, and a time when another node lent enough, or none of these.
+	until     mono.Time // When to weigh them again.
+	hopeless  bool      // As last weighed.
+	failedTo  uint32    // How many of the tasks failSome has been through.
 }
 
 // refusedBy returns nil if no node has refused a task.
@@ -56,25 +41,19 @@ func (t *task) refusedBy() *refusers {
 	return t.refusers
 }
 
-func (t *task) aversion() placement.Aversion {
-	if r := t.refusedBy(); r != nil {
-		return placement.Aversion{Older: t.shunsOlder, Nodes: r}
-	}
-	return placement.Aversion{Older: t.shunsOlder}
-}
-
 // disallow takes a node's refusal of a task's image or user.
 func (c *Core) disallow(now mono.Time, t *task, by *session.Node) {
 	r := t.refusedBy()
 	if r == nil {
-		if r = (&refusers{core: c, links: map[int]grant.Epoch{}, hopefulAt: now}); t.job.Listed {
+		r = &refusers{hopefulAt: now}
+		if t.job.Listed {
 			t.job.refusers = r
 		} else {
 			t.refusers = r
 		}
 		heap.Push(&c.refusedTasks, backoff{t, now.Add(lastCall)})
 	}
-	r.links[by.Index] = by.Grant.Version.Epoch
+	r.Add(by.Index, by.Grant.Version.Epoch)
 	if len(c.refusedTasks) <= quickRefusals {
 		c.link.Wake(now, by)
 	}
@@ -84,7 +63,7 @@ func (c *Core) disallow(now mono.Time, t *task, by *session.Node) {
 // renewHope is for the end of a container. A task that has lost its own gets a whole wait for the next.
 func (t *task) renewHope(now mono.Time) {
 	if r := t.refusedBy(); r != nil {
-		r.hopefulAt, r.until, r.hopeless = now, now.Add(otherNodesPatience), false
+		r.hopefulAt, r.until, r.hopeless = now, now.Add(retry.OtherNodesPatience), false
 	}
 }
 
@@ -93,7 +72,7 @@ func (c *Core) weigh(now mono.Time, t *task) {
 	// If it or its job has run, some node allows it. That one, or any, may have been away since before this session.
 	r, others := t.refusedBy(), t.started || t.job.row.GetJob().GetStartedAt() != nil || now < c.nodesUnseenUntil
 	for _, n := range c.link.Nodes() {
-		if r.refused(n) {
+		if r.Has(n) {
 			continue
 		}
 		others = true
@@ -101,22 +80,12 @@ func (c *Core) weigh(now mono.Time, t *task) {
 			break
 		}
 	}
-	switch end := max(r.hopefulAt.Add(otherNodesPatience), c.nodesUnseenUntil); {
+	switch end := max(r.hopefulAt.Add(retry.OtherNodesPatience), c.nodesUnseenUntil); {
 	case others && now < end:
 		r.until, r.hopeless = end, false
 	case !r.hopeless:
 		r.until, r.hopeless = now.Add(lastCall), true
 	}
-}
-
-// lend reports whether any of them lends enough for a request.
-func (r *refusers) lend(request grant.Resources) bool {
-	for index := range r.links {
-		if n := r.core.link.Nodes()[index]; r.refused(n) && request.Fits(n.Grant.Target) {
-			return true
-		}
-	}
-	return false
 }
 
 // failRefused fails some of the tasks whose time is up. No wait is set shorter than lastCall, so a look that often misses none.
@@ -125,11 +94,11 @@ func (c *Core) failRefused(now mono.Time) {
 		t := heap.Pop(&c.refusedTasks).(backoff).task
 		r, next := t.refusedBy(), now.Add(lastCall)
 		switch {
-		case r == nil, t.job.Listed && t.job.unfinished() == 0, !t.job.Listed && t.over():
+		case r == nil, t.job.Listed && t.job.unfinished() == 0, !t.job.Listed && (t.phase == gone || t.phase == collecting):
 			continue
 		case now < r.until:
 			next = min(next, r.until)
-		case !r.lend(t.shape.Request): // An outage of the whole pool says nothing of which nodes will be back.
+		case !r.Lend(c.link.Nodes(), t.shape.Request): // An outage of the whole pool says nothing of which nodes will be back.
 			r.hopefulAt, r.hopeless = now, false
 		default:
 			work += len(c.link.Nodes())
@@ -152,7 +121,7 @@ func (c *Core) failSome(now mono.Time, of *task) int {
 	}
 	slice := min(sliceTasks, tasks-r.failedTo)
 	for i := range slice {
-		if t := c.tasks[first+TaskID(r.failedTo+i)]; t != nil && t.state == Queued && t.mayStart() && !t.backingOff && !t.charged {
+		if t := c.tasks[first+TaskID(r.failedTo+i)]; t != nil && t.phase == ready {
 			t.try()
 			t.End = container.End{Reason: container.FailedToStart, Detail: "the nodes do not allow this image or user"}
 			c.finish(now, t, Failed)
@@ -165,6 +134,6 @@ func (c *Core) failSome(now mono.Time, of *task) int {
 // doubtNodes is for the start of a session, which shows only the nodes that are linked. Earlier ones may have known of more.
 func (c *Core) doubtNodes(now mono.Time, opened *api.Opened) {
 	if c.lastSession != 0 || opened.Head.Seq > 0 {
-		c.nodesUnseenUntil = now.Add(otherNodesPatience)
+		c.nodesUnseenUntil = now.Add(retry.OtherNodesPatience)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/batch/retry"
+
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -24,7 +26,7 @@ func TestAShortOutageFailsNoTaskOfAJobThatWasRefusedLongAgo(t *testing.T) {
 	w.settle()
 	w.addWillingNode(cores(1))
 	job := w.submitJob(&pb.Job{Tasks: 1})
-	w.settleFor(otherNodesPatience + time.Minute)
+	w.settleFor(retry.OtherNodesPatience + time.Minute)
 	w.willingLends(cores(0))
 	w.end(w.running()[0], container.ReclaimedCPU, 0)
 	w.settleFor(time.Minute)
@@ -47,7 +49,7 @@ func TestARefusedTaskDoesNotFailBecauseItsRetryMeetsADip(t *testing.T) {
 	w.willingLends(cores(1))
 	w.settleFor(5 * time.Minute)
 	w.willingLends(cores(0))
-	if w.settleFor(otherNodesPatience - time.Minute); w.task(id).State.Final() {
+	if w.settleFor(retry.OtherNodesPatience - time.Minute); w.task(id).State.Final() {
 		t.Fatalf("9 minutes after a node lent enough: %+v", w.task(id))
 	}
 	w.settleFor(2 * time.Minute)
@@ -63,7 +65,7 @@ func TestATaskThatHasRunWaitsForANodeThatANewSchedulerHasNotSeen(t *testing.T) {
 	w.settleFor(2 * time.Second)
 	w.end(w.running()[0], container.NodeLost, 0)
 	w.crash()
-	if w.settleFor(otherNodesPatience - time.Minute); w.storedJob(job).GetFailed() > 0 {
+	if w.settleFor(retry.OtherNodesPatience - time.Minute); w.storedJob(job).GetFailed() > 0 {
 		t.Fatal(w.storedJob(job))
 	}
 	if w.settleFor(2 * time.Minute); w.storedJob(job).GetFailed() != 2 {
@@ -81,7 +83,7 @@ func TestANewTaskWaitsForANodeThatOnlyTheLastSchedulerSaw(t *testing.T) {
 	w.end(w.running()[0], container.Exited, 0)
 	w.crash()
 	job := w.submitJob(&pb.Job{Tasks: 2})
-	w.settleFor(otherNodesPatience - time.Minute)
+	w.settleFor(retry.OtherNodesPatience - time.Minute)
 	w.addWillingNode(cores(2))
 	if w.settle(); len(w.running()) != 2 {
 		t.Errorf("%v, and %v run", w.storedJob(job), w.running())
@@ -122,7 +124,7 @@ func TestAnOutageOfEveryNodeFailsNoJobBecauseARefuserIsBackFirst(t *testing.T) {
 	job := w.submitJob(&pb.Job{Tasks: 3})
 	w.settle()
 	w.target = cores(0)
-	w.settleFor(2 * otherNodesPatience)
+	w.settleFor(2 * retry.OtherNodesPatience)
 	w.target = cores(8)
 	w.run(2 * time.Second)
 	w.willingLends(cores(1))
@@ -139,9 +141,9 @@ func TestAfterAnOutageOfEveryNodeAJobGetsAWholeWaitForTheOneThatAllowsIt(t *test
 	job := w.submitJob(&pb.Job{Tasks: 3})
 	w.settle()
 	w.target = cores(0)
-	w.settleFor(2*otherNodesPatience - time.Minute)
+	w.settleFor(2*retry.OtherNodesPatience - time.Minute)
 	w.target = cores(8)
-	if w.settleFor(otherNodesPatience - time.Minute); w.storedJob(job).GetFailed() > 0 {
+	if w.settleFor(retry.OtherNodesPatience - time.Minute); w.storedJob(job).GetFailed() > 0 {
 		t.Fatal(w.storedJob(job))
 	}
 	if w.settleFor(2 * time.Minute); w.storedJob(job).GetFailed() != 3 {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/batch/retry"
+
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
@@ -43,7 +45,7 @@ func TestARefusedTaskFailsOnceNoOtherNodeHasLentEnoughForLong(t *testing.T) {
 	w.settle()
 	w.addWillingNode(cores(0))
 	id := w.submit(jobSpec()(0))
-	if w.settleFor(otherNodesPatience - time.Minute); w.task(id).State.Final() {
+	if w.settleFor(retry.OtherNodesPatience - time.Minute); w.task(id).State.Final() {
 		t.Fatalf("%+v", w.task(id))
 	}
 	w.settleFor(2 * time.Minute)
@@ -81,7 +83,7 @@ func TestANodeIsAskedForALargeJobThatItRefusesOnlyOnce(t *testing.T) {
 		w.run(time.Second)
 		w.want(good, Running, 0)
 		w.end(w.running()[0], container.Exited, 0)
-		if w.settleFor(otherNodesPatience); w.storedJob(typo).GetFailed() != 1000 {
+		if w.settleFor(retry.OtherNodesPatience); w.storedJob(typo).GetFailed() != 1000 {
 			t.Error(w.storedJob(typo))
 		}
 	}

@@ -49,8 +49,7 @@ type lasting struct {
 func lastingOf(c *Core) lasting {
 	l := lasting{tasks: map[TaskID]Task{}, toHear: map[[2]TaskID]bool{}, toStart: c.placer.Waiting()}
 	for id, t := range c.tasks {
-		picked := slices.ContainsFunc(c.picks, func(p pick) bool { return p.task == t })
-		l.toStart += oneIf(t.mayStart() && !t.collecting && (t.state != Queued || t.backingOff || picked))
+		l.toStart += oneIf(t.mayStart() && t.phase >= backingOff && t.phase <= running)
 		view := t.view()
 		view.State, view.Container, view.Node = Queued, "", ""
 		l.tasks[id] = view
@@ -157,6 +156,7 @@ func runAllRoutes(t *testing.T, random *rand.Rand, withLarge bool) {
 			w.deliver()
 			w.hear()
 		}
+		w.wantTrueCounts()
 		if w.wantOneContainerEach(); w.gap != 0 {
 			t.Fatal("a whole queue raised the alarm")
 		}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/batch/retry"
+
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -84,7 +86,7 @@ func TestATaskThatMightFitAloneWaitsForNoRoomierNode(t *testing.T) {
 func TestATaskThatNoNodeCanHoldIsTriedAgainAfterHours(t *testing.T) {
 	w, id := tooLarge(t)
 	w.settleFor(time.Minute)
-	w.tasks[id].unheldAt = w.now.Add(-lastBackoff)
+	w.tasks[id].unheldAt = w.now.Add(-retry.SmallPagesLife)
 	w.settleFor(2 * lookAgain)
 	w.want(id, Running, container.SmallPagesTrustedAfter)
 }

@@ -47,7 +47,7 @@ func (c *Core) Wanted() []TaskID {
 // Loaded takes a spec that was wanted. It returns false if the spec is nil, and yet the task is unfinished.
 func (c *Core) Loaded(id TaskID, spec *container.Spec) bool {
 	t := c.tasks[id]
-	if t != nil && spec != nil && !t.collecting {
+	if t != nil && spec != nil && t.phase != collecting {
 		c.holdSpec(t, spec)
 	}
 	return t == nil || spec != nil
@@ -136,7 +136,7 @@ func (c *Core) startPicks(now mono.Time) {
 	waiting := c.picks[:0]
 	var back []pick
 	for _, p := range c.picks {
-		if !p.over() && c.held[p.id] == nil {
+		if p.phase == loading && c.held[p.id] == nil {
 			waiting = append(waiting, p)
 			continue
 		}
@@ -146,9 +146,8 @@ func (c *Core) startPicks(now mono.Time) {
 		}
 		node := c.session.Nodes()[p.node]
 		switch {
-		case p.over():
-		case c.tooOldFor(p.task, node):
-			c.shunOlder(p.task)
+		case p.phase != loading: // It was cancelled, or an earlier container's end has come.
+		case c.divertIfTooOld(p.task, node):
 		case !c.paused && p.mayStart() && c.session.Window() > 0 && p.shape.Request.Fits(node.Free()) && c.session.Admits(p.shape.Request):
 			c.start(now, p.task, node)
 			continue
@@ -165,8 +164,8 @@ func (c *Core) startPicks(now mono.Time) {
 // putBackAll begins with the last, since each goes to the front of its lane.
 func (c *Core) putBackAll(picks []pick) {
 	for _, p := range slices.Backward(picks) {
-		if !p.over() {
-			c.putBack(p.task)
+		if p.phase == loading {
+			c.enqueue(p.task, c.placer.PutBack)
 		}
 	}
 }

@@ -24,11 +24,11 @@ const longQueue = 100_000
 // make no garbage, so it would be a waste to let the heap grow to two and a half times their size.
 func (c *Core) memoryLimit() int64 {
 	const least, base, perTask, perShape, perContainer, step = 640 << 20, 256 << 20, 224, 512, 2048, 16 << 20
-	running := c.counts.ByState[Starting] + c.counts.ByState[Running]
-	if waiting := c.counts.ByState[Queued]; waiting < longQueue || waiting < 4*running {
+	containers := c.inPhase[starting] + c.inPhase[running] + c.inPhase[collecting]
+	if waiting := len(c.tasks) - containers; waiting < longQueue || waiting < 4*containers {
 		return 0
 	}
-	return max(least, base+perTask*int64(len(c.tasks))+perShape*int64(c.placer.Shapes())+perContainer*int64(running)) / step * step
+	return max(least, base+perTask*int64(len(c.tasks))+perShape*int64(c.placer.Shapes())+perContainer*int64(containers)) / step * step
 }
 
 // surge tells when containers are being killed in great numbers. In a large pool the ends then need nearly all of the

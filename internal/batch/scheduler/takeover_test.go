@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/batch/retry"
+
 	"sublet.example/sublet/container"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -49,7 +51,7 @@ func TestATasksBackOffGrowsThroughTakeovers(t *testing.T) {
 			w.end(w.running()[0], container.ReclaimedMemory, 0)
 		}
 	}
-	if w.settleFor(firstBackoff + time.Second); len(w.running()) != 0 {
+	if w.settleFor(retry.FirstBackoff + time.Second); len(w.running()) != 0 {
 		t.Errorf("after %d kills it waits no longer than after two", len(w.order)-1)
 	}
 }

@@ -103,21 +103,18 @@ type strikes struct {
 
 // task is a Task that is not final. Millions may wait, so it is kept within 128 bytes.
 type task struct {
-	ticket     placement.Ticket
-	shape      placement.Shape
-	id         TaskID
-	job        *job
-	*tries     // Nil until a node is chosen for it.
-	specSize   int32
-	state      State
+	ticket   placement.Ticket
+	shape    placement.Shape
+	id       TaskID
+	job      *job
+	*tries   // Nil until a node is chosen for it.
+	specSize int32
+	phase    phase // Only [Core.setPhase] changes it.
+	// cancelling means that it ends as soon as it is known to have no container. It goes with any phase but ready and backingOff.
 	cancelling bool
+	level      grant.Level // What its spec needs of a node. It is learned when an older node is first offered.
 	keyed      bool
 	named      bool // Its output is to be kept.
-	collecting bool // It has exited, and shows as Running until its output is in the queue.
-	backingOff bool
-	charged    bool // Its request counts against its team.
-	fresh      bool // It was submitted to this Core, and no node was asked yet.
-	shunsOlder bool // It was offered a node that is too old for it.
 }
 
 // tries is a task's Attempts, and what only this Core knows of them.
@@ -135,9 +132,6 @@ type tries struct {
 // wholeSize is that of its spec, with the part that its job holds.
 func (t *task) wholeSize() grant.Bytes { return grant.Bytes(t.specSize + t.job.row.GetSpecBytes()) }
 
-// over reports whether t needs no container.
-func (t *task) over() bool { return t.state.Final() || t.collecting }
-
 // try makes sure that t has its tries.
 func (t *task) try() {
 	if t.tries == nil {
@@ -146,8 +140,8 @@ func (t *task) try() {
 }
 
 func (t *task) view() Task {
-	v := Task{ID: t.id, Job: t.job.Job, Shape: t.shape, State: t.state, Cancelling: t.cancelling, specSize: t.specSize, keyed: t.keyed}
-	v.named, v.collecting = t.named, t.collecting
+	v := Task{ID: t.id, Job: t.job.Job, Shape: t.shape, State: t.phase.state(), Cancelling: t.cancelling, specSize: t.specSize, keyed: t.keyed}
+	v.named, v.collecting = t.named, t.phase == collecting
 	v.Shape.Team = 0 // The number means nothing to another Core.
 	if t.tries != nil {
 		v.Attempts = t.Attempts

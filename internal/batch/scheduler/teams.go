@@ -123,17 +123,6 @@ func (s *teams) checkPriority(owner, team string, priority int32) error {
 	return nil
 }
 
-// charge counts a task's request against its team, or no longer.
-func (c *Core) charge(t *task, charged bool) {
-	switch was := t.charged; {
-	case charged && !was:
-		c.placer.Use(t.shape.Team, t.shape.Request)
-	case was && !charged:
-		c.placer.Use(t.shape.Team, grant.Resources{}.Sub(t.shape.Request))
-	}
-	t.charged = charged
-}
-
 // followTeams keeps the Core's teams up to date, and counts what is idle. The client logs it when brokers can't be reached.
 func (t *term) followTeams() {
 	operators := t.operators()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/grant"
 )
 
@@ -16,13 +17,14 @@ func TestAnOlderNodeTakesTheFirstTaskInLineThatDoesNotShunIt(t *testing.T) {
 		for range 1000 {
 			request := size(float64(1+random.IntN(8)), float64(1+random.IntN(8)))
 			if random.IntN(3) > 0 {
-				j := &job{Shape: Shape{Request: request}, shunsOlder: random.IntN(4) > 0}
+				j := &job{Shape: Shape{Request: request}, Constraint: Constraint{Needs: session.Needs{Level: currentIf(random.IntN(4) > 0)}}}
 				r.Add(&j.Ticket, j, j.Shape)
 				waiting = append(waiting, j)
 				continue
 			}
-			n := &node{Room: Room{Free: request, Target: request, Older: random.IntN(4) > 0}}
-			i := slices.IndexFunc(waiting, func(j *job) bool { return j.Request.Fits(request) && (!j.shunsOlder || !n.Older) })
+			older := random.IntN(4) > 0
+			n := &node{Room: Room{Free: request, Target: request, Node: &session.Node{Grant: grant.Grant{Level: currentIf(!older)}}}, older: older}
+			i := slices.IndexFunc(waiting, func(j *job) bool { return j.Request.Fits(request) && (j.Level == 0 || !older) })
 			if got := r.laneFor(n); (got == nil) != (i < 0) || got != nil && got.head.task != waiting[i] {
 				t.Fatalf("seed %d: %+v goes to %+v, not to number %d in line", seed, n.Room, got, i)
 			}
@@ -34,9 +36,22 @@ func TestAnOlderNodeTakesTheFirstTaskInLineThatDoesNotShunIt(t *testing.T) {
 	}
 }
 
-type allBut int
+func currentIf(current bool) grant.Level {
+	if current {
+		return grant.CurrentLevel
+	}
+	return grant.CurrentLevel - 1
+}
 
-func (a allBut) Has(node int) bool { return node != int(a) }
+func allBut(willing, nodes int) *Refusers {
+	r := new(Refusers)
+	for node := range nodes {
+		if node != willing {
+			r.Add(node, 0)
+		}
+	}
+	return r
+}
 
 // Teams, quotas, priorities and sizes make for claims of every kind, while nodes are upgraded and put back.
 func TestNoTaskIsOfferedANodeThatItShunsAndAllStartInTheEnd(t *testing.T) {
@@ -44,13 +59,16 @@ func TestNoTaskIsOfferedANodeThatItShunsAndAllStartInTheEnd(t *testing.T) {
 	for seed := range uint64(20) {
 		r, random, target := newRig(), rand.New(rand.NewPCG(seed, 2)), size(8, 8)
 		r.SetTerms(1, Terms{Weight: 1, Quota: grant.Total(size(12, 12))})
-		rooms, needy := slices.Repeat([]Room{{Free: target, Target: target, Older: true}}, 6), map[*job]bool{}
-		refusers := map[*job]NodeSet{}
+		rooms, needy := slices.Repeat([]Room{{Free: target, Target: target}}, 6), map[*job]bool{}
+		refusers := map[*job]*Refusers{}
+		for i := range rooms {
+			rooms[i].Node = &session.Node{Index: i}
+		}
 		for range tasks {
 			cores := float64(int(1) << random.IntN(4))
 			j := r.add("", Shape{Team: Team(random.IntN(3)), Priority: random.Int32N(2), Request: size(cores, float64(1+random.IntN(8)))})
 			if needy[j] = random.IntN(2) == 0; random.IntN(2) == 0 {
-				refusers[j] = allBut(random.IntN(len(rooms)))
+				refusers[j] = allBut(random.IntN(len(rooms)), len(rooms))
 			}
 		}
 		var running []started
@@ -59,17 +77,17 @@ func TestNoTaskIsOfferedANodeThatItShunsAndAllStartInTheEnd(t *testing.T) {
 				t.Fatalf("seed %d: %d tasks never start", seed, r.Waiting())
 			}
 			changed := random.IntN(len(rooms))
-			rooms[changed].Older = random.IntN(3) > 0
+			rooms[changed].Node.Grant.Level = currentIf(random.IntN(3) == 0)
 			r.SetNode(r.now, changed, rooms[changed])
 			for j, node, ok := r.Next(r.now); ok; j, node, ok = r.Next(r.now) {
 				switch room := &rooms[node]; {
-				case room.Older && j.shunsOlder, j.shuns != nil && j.shuns.Has(node):
+				case room.Node.Grant.Level < j.Level, j.Refusers.Has(room.Node):
 					t.Fatalf("seed %d: %+v is offered a node that it shuns", seed, j.Shape)
-				case refusers[j] != nil && refusers[j].Has(node):
-					j.shuns = refusers[j]
+				case refusers[j].Has(room.Node):
+					j.Refusers = refusers[j]
 					r.Divert(&j.Ticket, j, j.Shape)
-				case room.Older && needy[j]:
-					j.shunsOlder = true
+				case room.isOlder() && needy[j]:
+					j.Level = grant.CurrentLevel
 					r.Divert(&j.Ticket, j, j.Shape)
 				default:
 					r.Use(j.Team, j.Request)

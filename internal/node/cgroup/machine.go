@@ -17,6 +17,7 @@ type Machine struct {
 	stat, meminfo file
 	cpus          int
 	began         time.Time
+	unlocked
 }
 
 // The rows of /proc/meminfo that a Machine reads, in this order.
@@ -31,11 +32,15 @@ const (
 	infoInactiveFile
 	infoCached
 	infoBuffers
+	infoUnevictable
+	infoMlocked
+	infoMapped
 	infoRows
 )
 
 var meminfoKeys = []string{
 	"MemTotal:", "MemAvailable:", "Active(file):", "Dirty:", "Writeback:", "AnonPages:", "Shmem:", "Inactive(file):", "Cached:", "Buffers:",
+	"Unevictable:", "Mlocked:", "Mapped:",
 }
 
 // OpenMachine returns a reader of the machine, and its capacity.
@@ -78,7 +83,9 @@ func (m *Machine) CPU() (time.Duration, error) {
 func (m *Machine) Memory() (Usage, error) {
 	var info [infoRows]int64
 	err := m.meminfo.table(meminfoKeys, info[:])
-	heap := lazilyFreed(info[infoActiveFile]+info[infoInactiveFile], info[infoCached]+info[infoBuffers], info[infoShmem])
+	// What mlock holds is mapped. The rest of what can't be evicted may be files in a ramfs.
+	mostLocked := min(info[infoMlocked], m.mayBeLocked(info[infoMapped]<<10)>>10) + max(0, info[infoUnevictable]-info[infoMlocked])
+	heap := lazilyFreed(info[infoActiveFile]+info[infoInactiveFile], info[infoCached]+info[infoBuffers]-info[infoShmem], mostLocked)
 	return Usage{
 		Total:       grant.Bytes(info[infoTotal]) * grant.KiB,
 		Used:        grant.Bytes(info[infoTotal]-info[infoAvailable]+heap+info[infoDirty]+info[infoWriteback]) * grant.KiB,

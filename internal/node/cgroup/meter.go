@@ -21,7 +21,8 @@ type Usage struct {
 	Total       grant.Bytes // The machine's size, which a balloon or hot-plug changes. Zero for a group.
 
 	// Only a group's reading has these.
-	Charged   grant.Bytes // Everything in memory.
+	Charged   grant.Bytes // Everything that counts against its cap.
+	Sockets   grant.Bytes // The part of Used that is TCP and UDP buffers. On v1 it is not in Charged, and needs [Group.LimitSockets].
 	Moving    grant.Bytes // How far that moved during the reading.
 	Huge      grant.Bytes // The part of Anonymous that is in huge pages.
 	Shared    grant.Bytes // The part of Anonymous that lies in tmpfs or shared memory.
@@ -38,9 +39,10 @@ type Usage struct {
 type Meter struct {
 	v2                          bool
 	cpu, charged, stat, stalled file
-	swapped, min, low           file
+	swapped, min, low, sockets  file
 
 	last Usage
+	unlocked
 }
 
 // The rows of memory.stat that a Meter reads, in this order.
@@ -56,19 +58,21 @@ const (
 	statHuge // From here on, some kernels lack them.
 	statRefaulted
 	statSwapped
+	statUnevictable
 	statSharedHuge
 	statSlab
+	statSockets
 	statRows
 )
 
 var (
 	statV1 = []string{
 		"total_rss", "total_shmem", "total_active_file", "total_inactive_file", "total_dirty", "total_writeback", "total_mapped_file",
-		"total_cache", "total_rss_huge", "total_workingset_refault_file", "total_swap",
+		"total_cache", "total_rss_huge", "total_workingset_refault_file", "total_swap", "total_unevictable",
 	}
 	statV2 = []string{
 		"anon", "shmem", "active_file", "inactive_file", "file_dirty", "file_writeback", "file_mapped",
-		"file", "anon_thp", "workingset_refault_file", "swap", "shmem_thp", "slab_reclaimable",
+		"file", "anon_thp", "workingset_refault_file", "swap", "unevictable", "shmem_thp", "slab_reclaimable", "sock",
 	}
 	cpuV2 = []string{"usage_usec"}
 )
@@ -80,6 +84,9 @@ func (g Group) Meter() (*Meter, error) {
 		m.cpu.open(g.path(CPUAcct, "cpuacct.usage", "cpu.stat")),
 		m.charged.open(g.path(Memory, "memory.usage_in_bytes", "memory.current")),
 		m.stat.open(g.path(Memory, "memory.stat", "memory.stat")))
+	if err == nil && !g.V2 {
+		err = m.sockets.openIfThere(g.path(Memory, "memory.kmem.tcp.usage_in_bytes", ""))
+	}
 	if err != nil {
 		m.Close()
 		return nil, err
@@ -114,7 +121,7 @@ func (m *Meter) WatchProtection(g Group) error {
 
 // Close releases the files.
 func (m *Meter) Close() {
-	for _, f := range []*file{&m.cpu, &m.charged, &m.stat, &m.stalled, &m.swapped, &m.min, &m.low} {
+	for _, f := range []*file{&m.cpu, &m.charged, &m.stat, &m.stalled, &m.swapped, &m.min, &m.low, &m.sockets} {
 		f.close()
 	}
 }
@@ -136,8 +143,10 @@ func (m *Meter) Memory() (Usage, error) { return m.MemoryWithin(-1) }
 // Churn returns how much may have come, gone or turned clean from the start of this reading to the end of a later one. The
 // pages of a file that is being deleted pass for clean and for used in turn, so any reading in between may be out by as much.
 func (u *Usage) Churn(later *Usage) grant.Bytes {
-	return max(later.Charged-u.Charged, u.Charged-later.Charged) + max(later.Clean-u.Clean, u.Clean-later.Clean) + u.Moving + later.Moving
+	return distance(later.Charged, u.Charged) + distance(later.Clean, u.Clean) + distance(later.Sockets, u.Sockets) + u.Moving + later.Moving
 }
+
+func distance(a, b grant.Bytes) grant.Bytes { return max(a-b, b-a) }
 
 // MemoryWithin returns the last reading again, unless the group's total charge has moved by more than slack. That
 // costs a tenth as much, but misses memory that takes the place of the group's own cache.
@@ -146,7 +155,15 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 	if err := m.charged.numbers(&charged); err != nil {
 		return Usage{}, err
 	}
-	if moved := grant.Bytes(charged) - m.last.Charged; max(moved, -moved) <= slack {
+	var beside int64 // v1 keeps socket buffers out of the charge.
+	moved := distance(grant.Bytes(charged), m.last.Charged)
+	if m.sockets.path != "" {
+		if err := m.sockets.numbers(&beside); err != nil {
+			return Usage{}, err
+		}
+		moved += distance(grant.Bytes(beside), m.last.Sockets)
+	}
+	if moved <= slack {
 		m.last.Moving = 0
 		return m.last, nil
 	}
@@ -170,9 +187,10 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 		return Usage{}, err
 	}
 	listed := stat[statActive] + stat[statInactive]
-	clean := max(0, listed-lazilyFreed(listed, stat[statFile], stat[statShmem])-stat[statDirty]-stat[statWriteback])
+	heap := lazilyFreed(listed, stat[statFile]-stat[statShmem], min(stat[statUnevictable], m.mayBeLocked(stat[statMapped])))
+	clean := max(0, listed-heap-stat[statDirty]-stat[statWriteback])
 	// The rows were read at some charge between the two. Use has moved only as far as cache that came or went can't explain.
-	unused := clean + stat[statSlab]
+	unused := clean + stat[statSlab] - beside
 	used := max(0, min(max(int64(m.last.Used), min(charged, later)-unused), max(charged, later)-unused))
 	anonymous := min(used, stat[statAnon]+stat[statShmem]) // The kernel updates the rows lazily.
 	m.last = Usage{
@@ -181,14 +199,28 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 		Shared: grant.Bytes(min(anonymous, stat[statShmem])), Clean: grant.Bytes(clean),
 		Dirty:  grant.Bytes(min(used-anonymous, stat[statDirty]+stat[statWriteback])),
 		Mapped: grant.Bytes(max(0, stat[statMapped]-stat[statShmem])), Refaulted: grant.Bytes(stat[statRefaulted] * int64(os.Getpagesize())),
-		Swapped: grant.Bytes(stat[statSwapped]), Min: grant.Bytes(least), Low: grant.Bytes(low),
+		Sockets: grant.Bytes(beside + stat[statSockets]), Swapped: grant.Bytes(stat[statSwapped]), Min: grant.Bytes(least), Low: grant.Bytes(low),
 	}
 	return m.last, nil
 }
 
 // lazilyFreed returns how much of the kernel's lists of file cache is heap. MADV_FREE puts pages there, and they stay there when
 // the program writes to them again. No counter tells those from the ones that are still free, so all count as used.
-func lazilyFreed(listed, file, shmem int64) int64 { return max(0, listed-max(0, file-shmem)) }
+//
+// Cache that is locked is on neither list. No counter tells it from locked heap either, so the caller gives the most that there can
+// be. A program that locks its heap may thus have as much of its mapped cache counted as used.
+func lazilyFreed(listed, cache, mostLocked int64) int64 {
+	return max(0, listed-max(0, cache-mostLocked))
+}
+
+// unlocked is mapped file cache that is known not to be locked.
+type unlocked struct{ bytes int64 }
+
+// SetUnlocked says how much of the mapped file cache is batch's, which may lock next to nothing. Without that, a file that batch
+// maps on a node with locked heap would pass for the growth of a service.
+func (u *unlocked) SetUnlocked(mapped grant.Bytes) { u.bytes = int64(mapped) }
+
+func (u *unlocked) mayBeLocked(mapped int64) int64 { return max(0, mapped-u.bytes) }
 
 // Stalled returns the total time in which some thread waited for a CPU, or zero without WatchPressure.
 func (m *Meter) Stalled() (time.Duration, error) {

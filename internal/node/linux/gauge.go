@@ -149,6 +149,7 @@ func (g *gauge) readMemory(t *totals, slack grant.Bytes) (err error) {
 		var beforeErr, nodeErr error
 		t.at = mono.Now()
 		before, beforeErr = g.batch.live.MemoryWithin(slack)
+		g.node.SetUnlocked(before.Mapped)
 		t.node, nodeErr = g.node.Memory()
 		t.batch, err = g.batch.live.MemoryWithin(grant.MiB)
 		if err = cmp.Or(beforeErr, nodeErr, err); err != nil {

@@ -26,6 +26,8 @@ func (n *busyNode) write(name, text string) {
 	}
 }
 
+func (*busyNode) SetUnlocked(grant.Bytes) {}
+
 func (n *busyNode) Memory() (cgroup.Usage, error) {
 	whole := cgroup.Usage{Used: n.rest + n.batch}
 	n.batch += n.move

@@ -27,3 +27,10 @@ func TestASweepLeavesAProgramThePagesThatItGaveBack(t *testing.T) {
 	r.Signal("grow")
 	r.expectEnd("a", container.Exited, 0)
 }
+
+func TestALockedFileHidesNoLazilyFreedHeapOfAProgramThatNoRuleNames(t *testing.T) {
+	n := newNode(t, 1)
+	n.Service("stray", "lock=100Mi", "reused=100Mi", "say").Heard()
+	r := open(t, n)
+	r.until("both count", func() bool { return r.sample.OtherMemory >= 190*grant.MiB && r.sample.OtherMemory <= 260*grant.MiB })
+}

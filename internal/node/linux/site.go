@@ -80,6 +80,7 @@ func (s Scope) Prepare() error {
 type nodeMeter interface {
 	CPU() (time.Duration, error)
 	Memory() (cgroup.Usage, error)
+	SetUnlocked(mapped grant.Bytes)
 	Close()
 }
 

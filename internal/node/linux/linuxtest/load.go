@@ -30,6 +30,8 @@ import (
 //	holed=SIZE  map that much, and touch all but one page in twenty-four
 //	grow=SIZE   fault in that much more memory, one page at a time
 //	freed=SIZE  the same, and give it back with MADV_FREE; reused=SIZE, and then write to it again
+//	lock=SIZE   map a file of that size, and lock it in memory
+//	sockets=N   connect to itself so many times, and send until each connection is full
 //	miss=N      look up so many files that are not there
 //	files=N     write so many files of a page each in /dev/shm
 //	garbage=SIZE keep about that much in small objects, and from now on replace them
@@ -131,6 +133,10 @@ func take(verb, value string) error {
 		return touch(value, func(int) bool { return true })
 	case "freed", "reused":
 		return freeLazily(value, verb == "reused")
+	case "lock":
+		return lockFile(value)
+	case "sockets":
+		return fillSockets(value)
 	case "miss":
 		return miss(value)
 	case "files":

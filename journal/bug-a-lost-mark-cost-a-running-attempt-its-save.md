@@ -19,6 +19,8 @@ that is missing or names another, unless the archive has changed. A mark also na
 | Read the mark before an end is reported | A reclaim would wait for the store |
 | A mark for each attempt | The next one would have to list them, and 0.2.0 reads only `KEY.busy` |
 
-**Still open: `checkpoint-mark-lost-late`.** A mark that goes between the last read and the end is not put back. That attempt's work is done again.
+**That left `checkpoint-mark-lost-late`.** A mark that went between the last read and the end was not put back.
 
 **Tests.** `marks_test.go` in `internal/base/store` and in `internal/node/runner`. Expected to fail: `TestAnAttemptThatLosesItsMarkJustBeforeItsEndStillSaves`.
+
+**Since 0.4.0** there is [one object for each attempt](checkpoints-one-object-for-each-attempt.md), which closes what is left above. The shared mark, the fence and their tests are gone.

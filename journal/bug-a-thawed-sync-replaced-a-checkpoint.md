@@ -18,7 +18,7 @@ nothing to rename. A stale node can remove a live one's draft too, which costs t
 `If-Match`, with the tag that the object had before that read, or `If-None-Match`. If a server [keeps refusing](bug-one-503-lifted-the-fence.md) the upload although the tag is unchanged, it is tried again with no condition, and so are all for an hour.
 That costs a `HEAD` for each save, and on such a server one upload an hour. It was tried against SeaweedFS only.
 
-**Still open: `checkpoint-overtaken-in-s3`.** On a server that refuses or ignores conditions, a last request that is held up for a whole later attempt still wins. The next attempt then starts
+**That left `checkpoint-overtaken-in-s3`.** On a server that refuses or ignores conditions, a last request that is held up for a whole later attempt still wins. The next attempt then starts
 from an older whole checkpoint, and repeats work. A node of 0.2.0 that comes back checks nothing, in either kind of store.
 
 | Design | Why not |
@@ -28,3 +28,5 @@ from an older whole checkpoint, and repeats work. A node of 0.2.0 that comes bac
 | A draft object, and a copy on the server | Past 5 GiB a copy has parts, and its last request can come late just the same |
 
 **Tests.** `TestASaveThatIsOvertakenAfterItsLastByteDoesNotAppear`, `TestANodeThatStandsStillJustBeforeItsRenameReplacesNothing`, `fence_test.go`. Expected to fail, with a bucket in memory: `TestASaveWhoseLastByteArrivesLateLeavesANewerCheckpointAlone`.
+
+**Since 0.4.0** there is [one object for each attempt](checkpoints-one-object-for-each-attempt.md), which closes what is left above. The shared mark, the fence and their tests are gone.

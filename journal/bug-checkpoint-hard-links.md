@@ -14,3 +14,5 @@ names are now spelled out, with a mark that 0.2.0 ignores, whenever that fits `s
 **Cost.** Such a checkpoint takes as long to move, and as much of the store, as it did under 0.2.0.
 
 **Tests.** `TestACheckpointThatFittedItsScratchSpaceIsSaved`, `TestAFileWithHolesCountsOnlyWhatItHolds`, `TestEitherReleaseStartsFromACheckpointWithHolesAndHardLinks`.
+
+**Since 0.4.0** only the short form is written. The other is still read: `TestTheCheckpointsOfRelease030Open`.

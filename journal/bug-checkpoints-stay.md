@@ -1,4 +1,4 @@
-# The checkpoints of failed and cancelled tasks are never deleted (open)
+# The checkpoints of failed and cancelled tasks were never deleted
 
 **Found by:** the design review.
 
@@ -7,6 +7,6 @@ The scheduler knows, but has no access to the store, and brokers may only read i
 
 **Not chosen.** A node could delete at a `stopped` end. But any scheduler may stop a container that it means to run again, and a broker stops strays, so that could lose a checkpoint.
 
-Nothing is lost or wrong, but the store grows until a lifecycle rule expires them. The manual used to say that it needed none for checkpoints.
+**Fix.** The scheduler keeps a row for each final task that had a checkpoint, and calls `DeleteCheckpoints` until a broker finds nothing of it. An agent does the deleting. See [one object for each attempt](checkpoints-one-object-for-each-attempt.md).
 
-**Test.** `TestTheCheckpointOfACancelledTaskIsDeleted`, which is expected to fail.
+**Tests.** `TestTheCheckpointOfEachFinalTaskIsDeletedHoweverLongThatTakes`, `TestADeletionWaitsForTheLastSaveAndLeavesNothing`.

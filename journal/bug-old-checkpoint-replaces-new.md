@@ -13,3 +13,5 @@ What is left, [now only where S3 has no conditions](bug-a-thawed-sync-replaced-a
 **Cost.** Three more small reads for each save.
 
 **Tests.** `TestANodeThatComesBackLeavesALaterAttemptsCheckpointAlone`, `TestAContainerOfRelease020SavesItsCheckpoint`.
+
+**Since 0.4.0** there is [one object for each attempt](checkpoints-one-object-for-each-attempt.md), which closes what is left above. The shared mark, the fence and their tests are gone.

@@ -19,3 +19,5 @@ the link, the keys or the load. It must answer the very request that had the con
 **Cost.** On a server that refuses conditions, two uploads are wasted after the agent's start, in place of one.
 
 **Tests.** `staysFenced` in `fence_test.go`, against SeaweedFS. Each of its eight faults lifted the fence before. `savesWithoutConditions` now asks for two refused tries.
+
+**Since 0.4.0** there is [one object for each attempt](checkpoints-one-object-for-each-attempt.md), which closes what is left above. The shared mark, the fence and their tests are gone.

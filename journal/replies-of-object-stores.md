@@ -1,0 +1,28 @@
+# Replies of real object stores
+
+Four cases failed against a stand-in server, and reading minio-go 7.4.1 found more of the kind.
+
+| Reply | What the client did | Now |
+| --- | --- | --- |
+| A 404 with no XML | Made up `NoSuchKey`, so an attempt began from nothing | A made-up error has no `XMLName`. A listing then decides. Refusing all such 404s was the first idea, and would have broken stores behind a proxy that strips error bodies |
+| A web page with 200, to a listing | Decoded it as an empty listing, since its type names no root element | The transport refuses it |
+| A listing whose context ends | Stopped with no error | The context is checked |
+| 200 or 404 to a delete | An error, so no node lent | Success. No delete is needed for a right answer any more |
+| White space during a completion | Read it, unseen by the watch on silence | The transport counts it. A silent completion gets two minutes more |
+| 503 `SlowDown` | Sent a body once unless it could seek, and the caller began the whole output again | Each request's body is in memory, and only that request is repeated |
+| 403 for a missing object | An error | The listing decides that too |
+
+Google allows one write a second to a name, and every node's check wrote `v1/check`. Each process now has a name of its own. That limit, and Google's 404, are from its documents as recalled; no real Google, Amazon or Ceph was tried.
+
+## Where to repeat
+
+| Option | Verdict |
+| --- | --- |
+| Raise the client's `MaxRetries` | One count for all causes. A wrong endpoint would take as long to report as throttling is borne, and a broker would use up its 10 s before asking the node |
+| Resume `PutOutput` after the last file | Does nothing for one large file, or for a checkpoint |
+| Repeat in the transport | The client sets no `GetBody`, so each part would be in memory twice |
+| **Send the parts ourselves, and repeat each request by its cause** | About 50 lines. It also gives Google uploads in parts, where the client sends one request of any size |
+
+Uploads between 64 KiB and 16 MiB used to stream, and now share the 32 MiB that large ones had.
+
+**Tests.** `replies_test.go` runs the real client against a stand-in in virtual time. `TestNoStrayReplyOfAProxyLosesACheckpoint` spoils each request of three attempts in turn, in four ways.

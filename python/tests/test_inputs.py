@@ -4,20 +4,24 @@ import socket
 import threading
 import time
 import unittest
+from collections.abc import Callable
 from datetime import date, timedelta
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 import rig
+
 import sublet
 from sublet import _transport
+from sublet._records import JSON
 
 
-def slow_link(to, rate):
+def slow_link(to: str, rate: float) -> socket.socket:
     """Returns a listener that passes connections on, with so many bytes a second towards the server."""
     listener = socket.create_server(("127.0.0.1", 0))
 
-    def carry(source, sink, rate):
+    def carry(source: socket.socket, sink: socket.socket, rate: float) -> None:
         try:
             while data := source.recv(1 << 16):
                 time.sleep(len(data) / rate)
@@ -26,8 +30,9 @@ def slow_link(to, rate):
             pass
         sink.close()
 
-    def accept():
-        near, far = listener.accept()[0], socket.create_connection(to.split(":"))
+    def accept() -> None:
+        host, port = to.split(":")
+        near, far = listener.accept()[0], socket.create_connection((host, int(port)))
         threading.Thread(target=carry, args=(far, near, float("inf")), daemon=True).start()
         carry(near, far, rate)
 
@@ -36,19 +41,28 @@ def slow_link(to, rate):
 
 
 class Inputs(unittest.TestCase):
-    def sent(self, **options):
-        with rig.client("ads") as client, mock.patch.object(_transport.Transport, "call", side_effect=EOFError) as call:
-            with self.assertRaises(EOFError):
-                client.submit(["work"], **options)
-        return call.call_args.args[1]
+    def sent(self, **options: Any) -> JSON:
+        with (
+            rig.client("ads") as client,
+            mock.patch.object(_transport.Transport, "call", side_effect=EOFError) as call,
+            self.assertRaises(EOFError),
+        ):
+            client.submit(["work"], **options)
+        request: JSON = call.call_args.args[1]
+        return request
 
-    def test_a_file_lands_where_the_command_looks_for_it(self):
-        for image, workdir, name, want in [("", "sub", "in", "sub/in"), ("", "/tmp/a", "./in", "a/in"), ("", "/srv", "/tmp/in", "in"), ("i", "/srv", "in", "in")]:
+    def test_a_file_lands_where_the_command_looks_for_it(self) -> None:
+        for image, workdir, name, want in [
+            ("", "sub", "in", "sub/in"),
+            ("", "/tmp/a", "./in", "a/in"),
+            ("", "/srv", "/tmp/in", "in"),
+            ("i", "/srv", "in", "in"),
+        ]:
             self.assertEqual(self.sent(image=image, workdir=workdir, files={name: ""})["spec"]["files"][0]["path"], want)
         with self.assertRaisesRegex(sublet.InvalidArgument, "/srv/in would be outside /tmp"):
             self.sent(workdir="/srv", files={"in": ""})
 
-    def test_no_file_replaces_another(self):
+    def test_no_file_replaces_another(self) -> None:
         for options in (
             {"files": {"x": "", "./x": ""}},
             {"files": {"x": "", "//x": ""}, "image": "i"},
@@ -57,39 +71,43 @@ class Inputs(unittest.TestCase):
             with self.assertRaisesRegex(sublet.InvalidArgument, "two files would both be"):
                 self.sent(**options)
 
-    def test_odd_arguments_are_refused_by_name(self):
+    def test_odd_arguments_are_refused_by_name(self) -> None:
         with rig.client("ads") as client:
-            for field, call in (
-                ("tasks", lambda: client.submit(["work"], tasks=3)),
-                ("stdin", lambda: client.submit(["work"], stdin=Path("a\0b"))),
-                ("name", lambda: client.file(mock.Mock(spec=sublet.Task, done=True, index=0, job=1, container="c"), "")),
-            ):
+            calls: dict[str, Callable[[], object]] = {
+                "tasks": lambda: client.submit(["work"], tasks=3),  # type: ignore[arg-type]
+                "stdin": lambda: client.submit(["work"], stdin=Path("a\0b")),
+                "name": lambda: client.file(mock.Mock(spec=sublet.Task, done=True, index=0, job=1, container="c"), ""),
+            }
+            for field, call in calls.items():
                 with self.subTest(field), self.assertRaisesRegex(sublet.InvalidArgument, f"^{field}: "):
                     call()
 
-    def test_an_empty_stdin_replaces_the_jobs(self):
+    def test_an_empty_stdin_replaces_the_jobs(self) -> None:
         tasks = [sublet.TaskInput(stdin=""), sublet.TaskInput(), sublet.TaskInput(stdin="own")]
         self.assertEqual(self.sent(stdin="the job's", tasks=tasks)["tasks"], [{"empty_stdin": True}, {}, {"stdin": "b3du"}])
         rig.leader()
         with rig.client("ads") as client:
             self.assertEqual(client.submit(["work"], stdin="the job's", tasks=tasks, cpu=1000).tasks, len(tasks))
 
-    def test_an_argument_of_the_wrong_type_is_named(self):
+    def test_an_argument_of_the_wrong_type_is_named(self) -> None:
         rig.leader()
         with rig.client("ads") as client:
             job = client.submit(["work"], cpu=1000)
             self.assertRaises(sublet.WaitTimeout, client.wait, job, timeout=timedelta(0))
-            for field, call in {
-                "timeout": lambda: client.wait(job, timeout="1"),
-                "first": lambda: client.usage(first="2027-01-01"),
-                "since": lambda: client.jobs(since=date(2027, 1, 1)),
-                "state": lambda: client.jobs(state=None),
-                "task": lambda: client.file(job, "x"),
-            }.items():
+            calls: dict[str, Callable[[], object]] = {
+                "timeout": lambda: client.wait(job, timeout="1"),  # type: ignore[arg-type]
+                "first": lambda: client.usage(first="2027-01-01"),  # type: ignore[arg-type]
+                "since": lambda: client.jobs(since=date(2027, 1, 1)),  # type: ignore[arg-type]
+                "state": lambda: client.jobs(state=None),  # type: ignore[arg-type]
+                "task": lambda: client.file(job, "x"),  # type: ignore[arg-type]
+            }
+            for field, call in calls.items():
                 self.assertRaisesRegex(sublet.InvalidArgument, field, call)
 
-    def test_a_large_job_gets_through_a_slow_link(self):
+    def test_a_large_job_gets_through_a_slow_link(self) -> None:
         tasks = [sublet.TaskInput(stdin=bytes(1_000_000))] * 12
-        with slow_link(rig.ADDRESSES[rig.leader()], 1.5e6) as link:
-            with sublet.Client(f"127.0.0.1:{link.getsockname()[1]}", rig.CERTS["ads"], patience=0) as client:
-                self.assertEqual(client.submit(["work"], tasks=tasks, cpu=1000).tasks, len(tasks))
+        with (
+            slow_link(rig.ADDRESSES[rig.leader()], 1.5e6) as link,
+            sublet.Client(f"127.0.0.1:{link.getsockname()[1]}", rig.CERTS["ads"], patience=0) as client,
+        ):
+            self.assertEqual(client.submit(["work"], tasks=tasks, cpu=1000).tasks, len(tasks))

@@ -4,45 +4,58 @@ import os
 import pickle
 import signal
 import socket
+import subprocess
 import time
 import unittest
+from typing import ClassVar, TypeVar
 
 import rig
+
 import sublet
 from sublet import _transport
+
+Resource = TypeVar("Resource", sublet.Client, socket.socket)
 
 LONE, NO_BROKER = (f"127.0.0.1:{rig.PLAN['port'] + i}" for i in (3, 4))
 
 
 class Outages(unittest.TestCase):
+    scheduler: ClassVar[subprocess.Popen[bytes]]
+
     @classmethod
-    def setUpClass(cls):
+    def setUpClass(cls) -> None:
         flags = {"certs": rig.CERTS["s0"], "brokers": NO_BROKER, "data": f"{rig.PLAN['data']}/lone", "listen": LONE}
         cls.scheduler = rig.run("lone", flags)
         cls.addClassCleanup(cls.scheduler.wait)
         cls.addClassCleanup(cls.scheduler.kill)
 
-    def setUp(self):
+    def setUp(self) -> None:
         self.ads = self.enter(sublet.Client(LONE, rig.CERTS["ads"], patience=90))
 
-    def enter(self, resource):
+    def enter(self, resource: Resource) -> Resource:
         self.addCleanup(resource.close)
         return resource
 
-    def test_what_may_be_out_of_date_says_so(self):
+    def test_what_may_be_out_of_date_says_so(self) -> None:
         with self.assertLogs("sublet", "WARNING") as log:
             self.assertEqual(list(self.ads.jobs(name="no such")), [])
             job = self.ads.submit(["work"], name="stale")
             with self.assertRaisesRegex(sublet.WaitTimeout, "may be out of date") as caught:
                 self.ads.wait(job, timeout=0)
-            records = [job, self.ads.job(job), *self.ads.jobs(name="stale"), *self.ads.tasks(job), self.ads.usage()]
+            records: list[sublet.Job | sublet.Task | sublet.UsageReport] = [
+                job,
+                self.ads.job(job),
+                *self.ads.jobs(name="stale"),
+                *self.ads.tasks(job),
+                self.ads.usage(),
+            ]
         self.assertEqual(["not in touch with the ledger" in record.stale for record in records], [True] * 5)
-        self.assertTrue(caught.exception.job.stale)
+        self.assertTrue(rig.given(caught.exception.job).stale)
         self.assertEqual(len(log.output), 1)
         ended = self.ads.wait(self.ads.cancel(job), check=False)
-        self.assertEqual([record.stale for record in (ended, *self.ads.tasks(job))], ["", ""])
+        self.assertEqual([ended.stale, *(task.stale for task in self.ads.tasks(job))], ["", ""])
 
-    def test_a_wait_ends_at_its_timeout_while_the_scheduler_is_frozen(self):
+    def test_a_wait_ends_at_its_timeout_while_the_scheduler_is_frozen(self) -> None:
         job = self.ads.submit(["work"])
         self.scheduler.send_signal(signal.SIGSTOP)
         self.addCleanup(self.scheduler.send_signal, signal.SIGCONT)
@@ -55,12 +68,12 @@ class Outages(unittest.TestCase):
             seen = pickle.loads(pickle.dumps(caught.exception)).job
             self.assertEqual(seen and seen.stale, stale)
 
-    def test_short_waits_get_past_a_silent_scheduler(self):
+    def test_short_waits_get_past_a_silent_scheduler(self) -> None:
         job = self.ads.cancel(self.ads.submit(["work"]))
         silent = self.enter(socket.create_server(("127.0.0.1", 0)))
         client = self.enter(sublet.Client([f"127.0.0.1:{silent.getsockname()[1]}", LONE], rig.CERTS["ads"]))
 
-        def has_ended():
+        def has_ended() -> sublet.Job | None:
             try:
                 return client.wait(job.id, timeout=0, check=False)
             except sublet.WaitTimeout:

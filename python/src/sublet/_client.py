@@ -51,9 +51,11 @@ class Result:
         return self._stderr.result()
 
     def file(self, name: str) -> bytes:
-        if name not in self._files:
+        """Returns one of the job's outputs. A name with {index} can be given as it is, or with the task's index in its place."""
+        own = _own_name(self.task, name)
+        if own not in self._files:
             raise NotFound(f"{name!r} is not among the job's outputs, which are {list(self._files)}")
-        return self._files[name].result()
+        return self._files[own].result()
 
     def _settle(self) -> "Result":
         for part in (self._stdout, self._stderr, *self._files.values()):
@@ -88,7 +90,7 @@ class Client:
     def close(self) -> None:
         self._transport.close()
 
-    def __enter__(self) -> "Client":
+    def __enter__(self) -> "Client":  # noqa: PYI034 - typing.Self needs Python 3.11.
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -263,7 +265,7 @@ class Client:
             raise InvalidArgument("name: must be one of the job's outputs")
         if not task.done:
             raise NotFound(f"task {task.index} of job {task.job} has no files yet: it is {task.state}")
-        return self._read(task, {"file": name})
+        return self._read(task, {"file": _own_name(task, name)})
 
     def results(self, job: Job | int, *, timeout: float | timedelta | None = None, check: bool = True) -> Iterator[Result]:
         """Waits for a job as wait does, and then gives each task's result, by index. It reads a few tasks ahead."""
@@ -275,7 +277,8 @@ class Client:
         try:
             for count, task in enumerate(self.tasks(job), 1):
                 stdout, stderr = (readers.submit(self.logs, task, stderr=which) for which in (False, True))
-                ahead.append(Result(task, stdout, stderr, {name: readers.submit(self.file, task, name) for name in job.outputs}))
+                files = {_own_name(task, name): readers.submit(self.file, task, name) for name in job.outputs}
+                ahead.append(Result(task, stdout, stderr, files))
                 if len(ahead) > _READERS:
                     yield ahead.popleft()._settle()
             while ahead:
@@ -303,8 +306,8 @@ class Client:
         return UsageReport(tuple(map(usage_from, reply["rows"])), usage_from(reply["total"]), self._stale(reply))
 
     def _stale(self, reply: JSON) -> str:
-        """Returns why a reply may be out of date. That is also logged, once for each spell: an empty list has no record to say it."""
-        why: str = reply.get("stale", "")  # A scheduler of 0.2.0 has no such field.
+        """Returns why a reply may be out of date. That is also logged, once for each outage: an empty list has no record to say it."""
+        why: str = reply["stale"]
         if why and not self._told:
             _log.warning("sublet: answers may be out of date: %s", why)
         self._told = bool(why)
@@ -336,7 +339,7 @@ class Client:
             pieces.append(base64.b64decode(reply["data"]))
             dropped += max(0, int(reply["offset"]) - offset)
             offset = max(offset, int(reply["next_offset"]))
-            so_far = so_far or int(reply.get("written", 0))  # A busy task always has more by the next read.
+            so_far = so_far or int(reply["written"])  # A busy task always has more by the next read.
             if reply["done"] or (not task.done and (not pieces[-1] or 0 < so_far <= offset)):
                 break
             if not pieces[-1]:  # The node has not closed the output yet, and a part must not pass for the whole.
@@ -362,7 +365,7 @@ def _by(limit: float | None, read: Callable[[], _T]) -> _T | None:
     def run() -> None:
         try:
             outcome.set_result(read())
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001 - The caller raises it.
             outcome.set_exception(error)
 
     threading.Thread(target=run, daemon=True).start()  # An executor's thread would hold up the program's exit.
@@ -378,6 +381,11 @@ def _timed_out(job: Job | int, seen: Job | None) -> WaitTimeout:
     late = WaitTimeout(text)
     late.job = seen
     return late
+
+
+def _own_name(task: Task, output: str) -> str:
+    _spec.expect("name", output, str)
+    return output.replace("{index}", str(task.index))
 
 
 def _id(job: Job | int) -> int:

@@ -9,6 +9,7 @@ JobState = Literal["waiting", "queued", "running", "succeeded", "failed", "cance
 TaskState = Literal["queued", "starting", "running", "succeeded", "failed", "cancelled"]
 
 _FINAL = ("succeeded", "failed", "cancelled")
+_NO_CAUSE = "CAUSE_UNSPECIFIED"
 
 
 @dataclass(frozen=True)
@@ -31,6 +32,7 @@ class Job:
     cancelled_by: int | None
     """The job that it waited for and that did not succeed, if that is why it was cancelled."""
     outputs: tuple[str, ...]
+    """As they were submitted, with any {index}."""
     submitted_at: datetime | None
     started_at: datetime | None
     finished_at: datetime | None
@@ -47,9 +49,12 @@ class End:
     """How a container ended."""
 
     reason: str
-    """Such as exited, over_memory or reclaimed_cpu."""
+    """Such as exited, over_memory, bad_output or reclaimed_cpu."""
     exit_code: int
     detail: str
+    """For people. Its wording may change."""
+    cause: str = ""
+    """What narrows the reason, such as missing_output for bad_output. Most ends have none."""
 
     def __str__(self) -> str:
         text = f"exit code {self.exit_code}" if self.reason == "exited" else self.reason
@@ -148,7 +153,8 @@ def job_from(m: JSON, stale: str) -> Job:
 def _end_from(m: JSON | None) -> End | None:
     if not m or m["reason"] == "REASON_UNSPECIFIED":
         return None
-    return End(_word("REASON_", m["reason"]), m["exit_code"], m["detail"])
+    cause = m.get("cause", _NO_CAUSE)  # A scheduler of 0.3.0 gives none.
+    return End(_word("REASON_", m["reason"]), m["exit_code"], m["detail"], "" if cause == _NO_CAUSE else _word("CAUSE_", cause))
 
 
 def task_from(m: JSON, stale: str) -> Task:

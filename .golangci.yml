@@ -41,14 +41,16 @@ linters:
     depguard:
       rules:
         public:
-          files: ["**/api/**", "**/client/**", "**/container/*.go", "**/grant/*.go", "**/mono/*.go", "!$test"]
+          files: ["**/api/**", "**/client/**", "**/container/*.go", "**/grant/*.go", "**/mono/*.go", "!**/internal/**", "!$test"]
           deny:
             - {pkg: sublet.example/sublet/internal, desc: a public package imports nothing internal}
         cores:
-          files: ["**/internal/{node/host,node/envelope,node/planner,node/keeper,link,broker,broker/policy,ledger,pki/registry,batch/placement}/*.go", "**/client/session/*.go", "!$test"]
+          files: ["**/internal/{node/host,node/envelope,node/planner,node/keeper,link,broker,broker/policy,ledger,pki/registry,batch/placement,batch/queue,batch/retry}/*.go", "**/client/session/*.go", "!$test"]
           list-mode: lax
           allow:
             - sublet.example/sublet/internal/base/patience$
+            - sublet.example/sublet/internal/batch/placement$
+            - sublet.example/sublet/internal/batch/retry$
             - sublet.example/sublet/internal/broker/policy$
             - sublet.example/sublet/internal/ledger$
             - sublet.example/sublet/internal/link$
@@ -135,7 +137,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: ^(internal/(node/host|node/envelope|node/planner|node/keeper|link|broker|broker/policy|ledger|batch/placement)|client/session)/[^/]+$
+        path-except: ^(internal/(node/host|node/envelope|node/planner|node/keeper|link|broker|broker/policy|ledger|batch/placement|batch/queue|batch/retry)|client/session)/[^/]+$
       - linters: [forbidigo, funlen, gocognit]
         path: _test\.go$
 

@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"os"
 
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/ops/terminal"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -33,14 +34,14 @@ func (c *explainTaskCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reply, err := ask(ctx, remote, scheduler.API.ExplainTask, &pb.ExplainTaskRequest{Id: c.ID})
+	reply, err := ask(ctx, remote, queueclient.API.ExplainTask, &pb.ExplainTaskRequest{Id: c.ID})
 	switch {
 	case err != nil:
 		return fmt.Errorf("task %d: %w", c.ID, err)
 	case c.JSON:
 		return terminal.JSON(os.Stdout, reply)
 	}
-	task := scheduler.TaskFrom(reply.GetTask())
+	task := queue.TaskFrom(reply.GetTask())
 	if wait, ok := waits[reply.GetReason()]; ok {
 		terminal.Line(os.Stdout, "Task %d %s: %s.", task.ID, task.Outcome(), wait.why)
 		terminal.Line(os.Stdout, "Why: %s.", reply.GetDetail())

@@ -14,7 +14,8 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/base/config"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/ops/terminal"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -43,7 +44,7 @@ type schedulerFlags struct {
 	queueFlags
 }
 
-func (f *schedulerFlags) connect() (*scheduler.Remote, error) {
+func (f *schedulerFlags) connect() (*queueclient.Remote, error) {
 	credentials, err := f.Credentials()
 	if err != nil {
 		return nil, badInput(err)
@@ -60,7 +61,7 @@ func (f *schedulerFlags) connect() (*scheduler.Remote, error) {
 
 // ask makes a call that is safe to repeat.
 func ask[Request, Reply any](
-	ctx context.Context, r *scheduler.Remote, method func(scheduler.API, context.Context, *Request) (*Reply, error), request *Request,
+	ctx context.Context, r *queueclient.Remote, method func(queueclient.API, context.Context, *Request) (*Reply, error), request *Request,
 ) (*Reply, error) {
 	reply, err := client.Call(ctx, &r.Servers, method, request)
 	if connect.CodeOf(err) == connect.CodeInvalidArgument {
@@ -72,8 +73,8 @@ func ask[Request, Reply any](
 	return reply, err
 }
 
-func getJob(ctx context.Context, r *scheduler.Remote, id uint64) (*pb.Job, error) {
-	reply, err := ask(ctx, r, scheduler.API.GetJob, &pb.GetJobRequest{Id: id})
+func getJob(ctx context.Context, r *queueclient.Remote, id uint64) (*pb.Job, error) {
+	reply, err := ask(ctx, r, queueclient.API.GetJob, &pb.GetJobRequest{Id: id})
 	if err != nil {
 		return nil, fmt.Errorf("job %d: %w", id, err)
 	}
@@ -139,7 +140,7 @@ func (c *jobWaitCmd) Run(ctx context.Context) error {
 }
 
 // awaitJob shows a job's progress, and returns it once it is final. Once it has seen the job, it outlasts any outage.
-func awaitJob(ctx context.Context, remote *scheduler.Remote, id uint64) (*pb.Job, error) {
+func awaitJob(ctx context.Context, remote *queueclient.Remote, id uint64) (*pb.Job, error) {
 	var shown string
 	var shownAt time.Time
 	inPlace := terminal.Is(os.Stderr)
@@ -159,7 +160,7 @@ func awaitJob(ctx context.Context, remote *scheduler.Remote, id uint64) (*pb.Job
 	for ; ctx.Err() == nil; _ = mono.Sleep(ctx, jobPoll) {
 		switch job, err := getJob(ctx, remote, id); {
 		case err == nil:
-			if show(progress(job), scheduler.JobIsFinal(job)); scheduler.JobIsFinal(job) {
+			if show(progress(job), queue.JobIsFinal(job)); queue.JobIsFinal(job) {
 				return job, nil
 			}
 		case ctx.Err() != nil:
@@ -178,7 +179,7 @@ func awaitJob(ctx context.Context, remote *scheduler.Remote, id uint64) (*pb.Job
 }
 
 // jobFailure returns nil if a final job succeeded, and otherwise names the first tasks that failed.
-func jobFailure(ctx context.Context, remote *scheduler.Remote, job *pb.Job) error {
+func jobFailure(ctx context.Context, remote *queueclient.Remote, job *pb.Job) error {
 	switch job.GetState() {
 	case pb.JobState_JOB_STATE_SUCCEEDED:
 		return nil
@@ -187,7 +188,7 @@ func jobFailure(ctx context.Context, remote *scheduler.Remote, job *pb.Job) erro
 	default:
 	}
 	lines := []error{fmt.Errorf("job %d failed; see 'sublet job logs %[1]d --failed --stderr'", job.GetId())}
-	err := remote.ListOf(ctx, scheduler.TaskID(job.GetId()), []scheduler.State{scheduler.Failed}, func(t scheduler.Task) {
+	err := remote.ListOf(ctx, queue.TaskID(job.GetId()), []queue.State{queue.Failed}, func(t queue.Task) {
 		if len(lines) <= failuresShown {
 			lines = append(lines, fmt.Errorf("  index %d (task %d) %s", t.ID-t.Job.ID, t.ID, t.Outcome()))
 		}
@@ -224,12 +225,12 @@ func (c *jobListCmd) Run(ctx context.Context) error {
 	table := terminal.NewTable("JOB", "NAME", "TEAM", "STATE", "TASKS", "QUEUED", "RUNNING", "SUCCEEDED", "FAILED", "CANCELLED", "SUBMITTED", "STARTED", "FINISHED")
 	for _, j := range jobs {
 		table.Row(j.GetId(), cmp.Or(j.GetName(), "-"), j.GetTeam(), jobState(j), j.GetTasks(), j.GetQueued(), j.GetRunning(), j.GetSucceeded(),
-			j.GetFailed(), j.GetCancelled(), scheduler.TimeOf(j.GetSubmittedAt()), scheduler.TimeOf(j.GetStartedAt()), scheduler.TimeOf(j.GetFinishedAt()))
+			j.GetFailed(), j.GetCancelled(), queue.TimeOf(j.GetSubmittedAt()), queue.TimeOf(j.GetStartedAt()), queue.TimeOf(j.GetFinishedAt()))
 	}
 	return table.Print(os.Stdout)
 }
 
-func (c *jobListCmd) jobs(ctx context.Context, remote *scheduler.Remote) (jobs []*pb.Job, _ error) {
+func (c *jobListCmd) jobs(ctx context.Context, remote *queueclient.Remote) (jobs []*pb.Job, _ error) {
 	for _, id := range c.Jobs {
 		job, err := getJob(ctx, remote, id)
 		if err != nil {
@@ -245,7 +246,7 @@ func (c *jobListCmd) jobs(ctx context.Context, remote *scheduler.Remote) (jobs [
 		request.States = append(request.States, pb.JobState(pb.JobState_value[jobStatePrefix+strings.ToUpper(state)]))
 	}
 	for more := len(c.Jobs) == 0; more; more = request.GetFrom() != 0 {
-		reply, err := ask(ctx, remote, scheduler.API.ListJobs, request)
+		reply, err := ask(ctx, remote, queueclient.API.ListJobs, request)
 		if err != nil {
 			return nil, fmt.Errorf("list jobs: %w", err)
 		}
@@ -270,10 +271,10 @@ func (c *jobCancelCmd) Run(ctx context.Context) error {
 	}
 	var failures []error
 	for _, id := range c.Jobs {
-		switch reply, err := ask(ctx, remote, scheduler.API.CancelJob, &pb.CancelJobRequest{Id: id}); {
+		switch reply, err := ask(ctx, remote, queueclient.API.CancelJob, &pb.CancelJobRequest{Id: id}); {
 		case err != nil:
 			failures = append(failures, fmt.Errorf("cancel job %d: %w", id, err))
-		case scheduler.JobIsFinal(reply.GetJob()):
+		case queue.JobIsFinal(reply.GetJob()):
 			fmt.Println(progress(reply.GetJob()))
 		default:
 			fmt.Printf("job %d is being cancelled: %d of its tasks are still stopping\n", id, reply.GetJob().GetRunning()+reply.GetJob().GetQueued())

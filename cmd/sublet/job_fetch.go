@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
 )
 
 // staleFolder gets the files that stand where a result is missing. They would pass for it, but may be the only copy of an earlier one.
@@ -55,7 +55,7 @@ func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
 		if !t.State.Final() {
 			unfinished++
 		}
-		outputs, err := fetchedAs(scheduler.OutputsOf(r.job.GetOutputs(), uint64(t.ID-t.Job.ID)))
+		outputs, err := fetchedAs(queue.OutputsOf(r.job.GetOutputs(), uint64(t.ID-t.Job.ID)))
 		clash = cmp.Or(clash, err)
 		saving.Go(func() error {
 			whole, err := c.saveTask(ctx, r, t, outputs)
@@ -91,7 +91,7 @@ func fetchedAs(files []string) (outputs map[string]container.Output, clash error
 	return outputs, clash
 }
 
-func (c *jobFetchCmd) saveTask(ctx context.Context, r *jobReader, t *scheduler.Task, outputs map[string]container.Output) (whole bool, _ error) {
+func (c *jobFetchCmd) saveTask(ctx context.Context, r *jobReader, t *queue.Task, outputs map[string]container.Output) (whole bool, _ error) {
 	whole = true
 	for suffix, output := range outputs {
 		name := strconv.FormatUint(uint64(t.ID-t.Job.ID), 10) + suffix

@@ -16,7 +16,7 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -36,7 +36,7 @@ type jobOutputFlags struct {
 // jobReader reads what the last containers of some tasks wrote. One that can't be read does not stop the others.
 type jobReader struct {
 	job     *pb.Job
-	tasks   []scheduler.Task
+	tasks   []queue.Task
 	from    *client.Brokers
 	missing atomic.Int64
 	gaveUp  atomic.Bool // An outage has outlasted one read's patience, so no other waits as long.
@@ -56,11 +56,11 @@ func (f *jobOutputFlags) reader(ctx context.Context) (*jobReader, error) {
 		return nil, badInput(fmt.Errorf("--index: this job's go from 0 to %d", r.job.GetTasks()-1))
 	}
 	var listed uint32
-	err = remote.ListOf(ctx, scheduler.TaskID(f.Job), nil, func(t scheduler.Task) {
+	err = remote.ListOf(ctx, queue.TaskID(f.Job), nil, func(t queue.Task) {
 		listed++
 		switch {
 		case len(f.Index) > 0 && !slices.Contains(f.Index, uint32(t.ID-t.Job.ID)):
-		case !f.Failed || t.State == scheduler.Failed:
+		case !f.Failed || t.State == queue.Failed:
 			r.tasks = append(r.tasks, t)
 		case !t.State.Final():
 			r.mayFail++
@@ -73,7 +73,7 @@ func (f *jobOutputFlags) reader(ctx context.Context) (*jobReader, error) {
 }
 
 // copy returns an error if any of the output is missing.
-func (r *jobReader) copy(ctx context.Context, w io.Writer, t *scheduler.Task, output container.Output) error {
+func (r *jobReader) copy(ctx context.Context, w io.Writer, t *queue.Task, output container.Output) error {
 	logs := outputOf(r.from, t, output)
 	if r.gaveUp.Load() {
 		logs.Patience = 0
@@ -86,7 +86,7 @@ func (r *jobReader) copy(ctx context.Context, w io.Writer, t *scheduler.Task, ou
 }
 
 // report returns the errors that would come again for every task, and tells of the others.
-func (r *jobReader) report(ctx context.Context, t *scheduler.Task, err error) error {
+func (r *jobReader) report(ctx context.Context, t *queue.Task, err error) error {
 	if err == nil {
 		return nil
 	}
@@ -133,11 +133,11 @@ func (c *jobLogsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !scheduler.JobIsFinal(r.job) {
+	if !queue.JobIsFinal(r.job) {
 		notify("this is the output so far; " + progress(r.job))
 	}
 	unrun := r.unrun()
-	for tasks := range slices.Chunk(slices.DeleteFunc(r.tasks, func(t scheduler.Task) bool { return t.Last == "" }), readers) {
+	for tasks := range slices.Chunk(slices.DeleteFunc(r.tasks, func(t queue.Task) bool { return t.Last == "" }), readers) {
 		texts := make([]bytes.Buffer, len(tasks))
 		var reading errgroup.Group
 		for i := range tasks {
@@ -156,7 +156,7 @@ func (c *jobLogsCmd) Run(ctx context.Context) error {
 	return errors.Join(r.outcome(), unrun)
 }
 
-func (c *jobLogsCmd) shown(t *scheduler.Task, text []byte) (lines []byte) {
+func (c *jobLogsCmd) shown(t *queue.Task, text []byte) (lines []byte) {
 	if !c.Prefix {
 		return text
 	}

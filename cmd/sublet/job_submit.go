@@ -17,7 +17,8 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/textfile"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -51,9 +52,9 @@ func (c *jobSubmitCmd) Run(ctx context.Context) error {
 		return err
 	}
 	// An interrupt must not leave behind a job whose id nobody knows.
-	reply, err := scheduler.Add(context.WithoutCancel(ctx), remote, scheduler.API.SubmitJob, request)
+	reply, err := queueclient.Add(context.WithoutCancel(ctx), remote, queueclient.API.SubmitJob, request)
 	switch {
-	case errors.Is(err, scheduler.ErrMayBeAdded):
+	case errors.Is(err, queueclient.ErrMayBeAdded):
 		return fmt.Errorf("submit: %w, so try again with --key %s", err, request.GetKey())
 	case connect.CodeOf(err) == connect.CodeInvalidArgument:
 		return badInput(fmt.Errorf("submit: %w", err))
@@ -81,8 +82,8 @@ func (c *jobSubmitCmd) request(ctx context.Context) (*pb.SubmitJobRequest, error
 			c.Command = []string{"sh", "-c"}
 		}
 	case c.Array != nil:
-		if m.Array = *c.Array; m.GetArray() == 0 || m.GetArray() > scheduler.MaxJobTasks {
-			err = fmt.Errorf("--array: must be from 1 to %d", scheduler.MaxJobTasks)
+		if m.Array = *c.Array; m.GetArray() == 0 || m.GetArray() > queue.MaxJobTasks {
+			err = fmt.Errorf("--array: must be from 1 to %d", queue.MaxJobTasks)
 		}
 	}
 	if err != nil {
@@ -108,7 +109,8 @@ func (c *jobSubmitCmd) request(ctx context.Context) (*pb.SubmitJobRequest, error
 	if proto.Size(m) > apipb.MaxMessage {
 		return nil, errJobTooLarge
 	}
-	return m, scheduler.CheckJob(m)
+	_, err = queue.CheckJob(m)
+	return m, err
 }
 
 // readTasks skips blank lines, and those that start with #.
@@ -125,8 +127,8 @@ func readTasks(ctx context.Context, path string) (tasks []*pb.JobTask, _ error) 
 			tasks = append(tasks, &pb.JobTask{Args: []string{line}})
 		}
 	}
-	if len(tasks) == 0 || len(tasks) > scheduler.MaxJobTasks {
-		return nil, fmt.Errorf("--tasks: %s has %d tasks, and a job has from 1 to %d", path, len(tasks), scheduler.MaxJobTasks)
+	if len(tasks) == 0 || len(tasks) > queue.MaxJobTasks {
+		return nil, fmt.Errorf("--tasks: %s has %d tasks, and a job has from 1 to %d", path, len(tasks), queue.MaxJobTasks)
 	}
 	return tasks, nil
 }

@@ -13,7 +13,8 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/config"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 )
 
 type logsCmd struct {
@@ -36,7 +37,7 @@ func (c *logsCmd) Run(ctx context.Context) error {
 	}
 	number, notANumber := strconv.ParseUint(c.ID, 10, 64)
 	if notANumber == nil && !c.Container {
-		return c.ofTask(ctx, c.remote(credentials), c.queueOutputs(credentials), scheduler.TaskID(number))
+		return c.ofTask(ctx, c.remote(credentials), c.queueOutputs(credentials), queue.TaskID(number))
 	}
 	logs := &client.Logs{Brokers: c.outputs(credentials, c.Brokers), ID: container.ID(c.ID), Output: container.Output{Stderr: c.Stderr}}
 	err = logs.Copy(ctx, os.Stdout, false) // A wrong address, or a node that is gone, shows at once.
@@ -47,7 +48,7 @@ func (c *logsCmd) Run(ctx context.Context) error {
 	return errors.Join(err, dropped(logs))
 }
 
-func (c *logsCmd) ofTask(ctx context.Context, remote *scheduler.Remote, from *client.Brokers, id scheduler.TaskID) error {
+func (c *logsCmd) ofTask(ctx context.Context, remote *queueclient.Remote, from *client.Brokers, id queue.TaskID) error {
 	task, err := remote.Wait(ctx, id, 0)
 	if err != nil {
 		return err

@@ -17,7 +17,8 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/config"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/ops/cli"
 	"sublet.example/sublet/internal/ops/spool"
 	"sublet.example/sublet/internal/ops/terminal"
@@ -182,7 +183,7 @@ func (c *runCmd) task(ctx context.Context) (*container.Spec, *spool.Spool, error
 }
 
 // abandon cancels a task that was being followed when ctx ended.
-func abandon(ctx context.Context, remote *scheduler.Remote, id scheduler.TaskID) error {
+func abandon(ctx context.Context, remote *queueclient.Remote, id queue.TaskID) error {
 	task, err := remote.Abandon(context.WithoutCancel(ctx), id, notify)
 	switch why := context.Cause(ctx); {
 	case err != nil:
@@ -196,7 +197,7 @@ func abandon(ctx context.Context, remote *scheduler.Remote, id scheduler.TaskID)
 }
 
 // exitOf takes a task as it was last seen, and what went wrong in following it.
-func exitOf(id scheduler.TaskID, task *scheduler.Task, err error) error {
+func exitOf(id queue.TaskID, task *queue.Task, err error) error {
 	switch {
 	case !task.State.Final():
 		return exitError{Code: exitNotRun, Err: err}
@@ -223,8 +224,8 @@ func notify(text string) { fmt.Fprint(os.Stderr, noticeLine(text)) }
 func noticeLine(text string) string { return "sublet: " + terminal.Safe(text) + "\n" }
 
 // afterCancel says what became of a task that the command gave up.
-func afterCancel(task scheduler.Task) error {
-	if task.State == scheduler.Cancelled || task.Cancelling {
+func afterCancel(task queue.Task) error {
+	if task.State == queue.Cancelled || task.Cancelling {
 		return fmt.Errorf("task %d is cancelled", task.ID)
 	}
 	return fmt.Errorf("task %d %s, before it could be cancelled", task.ID, task.Outcome())

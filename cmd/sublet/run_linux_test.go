@@ -14,7 +14,8 @@ import (
 	"testing"
 
 	"sublet.example/sublet/client"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/pki"
@@ -173,9 +174,9 @@ func TestATaskWhoseRunIsKilledSeesNoEndOfItsInput(t *testing.T) {
 	_, _ = run.Process.Signal(syscall.SIGKILL), run.Wait()
 	c.restart("agent")
 
-	var task scheduler.Task
+	var task queue.Task
 	owner := c.CA.Credentials(pki.Submitter, "team").ClientTLSFor(pki.Scheduler)
-	if err := scheduler.NewRemote([]string{c.queue}, owner).List(t.Context(), nil, func(only scheduler.Task) { task = only }); err != nil {
+	if err := queueclient.NewRemote([]string{c.queue}, owner).List(t.Context(), nil, func(only queue.Task) { task = only }); err != nil {
 		t.Fatal(err)
 	}
 	inputs, rest := client.NewInputs([]string{c.queue}, owner, nil), &pb.WriteInputRequest{Id: string(task.Last), Data: []byte("first second "), End: true}

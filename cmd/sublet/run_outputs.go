@@ -11,7 +11,7 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
 )
 
 // savedAs returns a task's named outputs by where run saves them.
@@ -31,8 +31,8 @@ func savedAs(outputs []string) (map[string]string, error) {
 }
 
 // saveOutputs saves the named outputs of a task that has succeeded. Any other's may be half written, and replace nothing.
-func saveOutputs(ctx context.Context, from *client.Brokers, task *scheduler.Task, byLocal map[string]string) error {
-	if task.State != scheduler.Succeeded {
+func saveOutputs(ctx context.Context, from *client.Brokers, task *queue.Task, byLocal map[string]string) error {
+	if task.State != queue.Succeeded {
 		return nil
 	}
 	var failures []error

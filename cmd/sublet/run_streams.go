@@ -9,17 +9,18 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/pki"
 )
 
 // attachToOwnStreams sends a task's standard output to this process's and, with stderr, its standard error likewise.
 // failed is told of the first write to each that fails.
-func attachToOwnStreams(from *client.Brokers, stderr bool, failed func(error)) scheduler.Attachment {
+func attachToOwnStreams(from *client.Brokers, stderr bool, failed func(error)) queueclient.Attachment {
 	out := &attempts{file: os.Stdout, failed: failed}
-	to := scheduler.Attachment{Brokers: from, Streams: []scheduler.Stream{{To: out}}, Notify: out.notify}
+	to := queueclient.Attachment{Brokers: from, Streams: []queueclient.Stream{{To: out}}, Notify: out.notify}
 	if stderr {
-		to.Streams = append(to.Streams, scheduler.Stream{From: container.Output{Stderr: true}, To: &diagnostics{file: os.Stderr, failed: failed}})
+		to.Streams = append(to.Streams, queueclient.Stream{From: container.Output{Stderr: true}, To: &diagnostics{file: os.Stderr, failed: failed}})
 	}
 	return to
 }
@@ -57,19 +58,19 @@ func isNull(f *os.File) bool {
 }
 
 // followTask returns as soon as ctx ends, even if a write to a pipe that nobody reads never does.
-func followTask(ctx context.Context, remote *scheduler.Remote, id scheduler.TaskID, to scheduler.Attachment) (scheduler.Task, error) {
-	var task scheduler.Task
+func followTask(ctx context.Context, remote *queueclient.Remote, id queue.TaskID, to queueclient.Attachment) (queue.Task, error) {
+	var task queue.Task
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		task, err = scheduler.Follow(ctx, remote, id, to)
+		task, err = queueclient.Follow(ctx, remote, id, to)
 		done <- err
 	}()
 	select {
 	case err := <-done:
 		return task, err
 	case <-ctx.Done():
-		return scheduler.Task{}, context.Cause(ctx)
+		return queue.Task{}, context.Cause(ctx)
 	}
 }
 
@@ -79,9 +80,9 @@ func (f queueFlags) queueOutputs(credentials *pki.Credentials) *client.Brokers {
 }
 
 // outputOf names an output of a task's last container. That of a success is worth waiting for.
-func outputOf(from *client.Brokers, t *scheduler.Task, output container.Output) *client.Logs {
+func outputOf(from *client.Brokers, t *queue.Task, output container.Output) *client.Logs {
 	logs := &client.Logs{Brokers: from, ID: t.Last, Node: t.Node, Output: output}
-	if t.State == scheduler.Succeeded {
+	if t.State == queue.Succeeded {
 		logs.Patience, logs.Waiting = client.RestartPatience, notifyWaiting
 	}
 	return logs

@@ -13,7 +13,8 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/v1"
@@ -41,10 +42,10 @@ func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 	}()
 	interrupted, interrupt := context.WithCancel(ctx)
 	interrupt()
-	remote := scheduler.NewRemote([]string{address}, c.CA.Credentials(pki.Viewer, "test").ClientTLSFor(pki.Scheduler))
+	remote := queueclient.NewRemote([]string{address}, c.CA.Credentials(pki.Viewer, "test").ClientTLSFor(pki.Scheduler))
 	withIDs := func(text string) string { // #N is the Nth task.
 		n := 0
-		if err := remote.List(ctx, nil, func(task scheduler.Task) {
+		if err := remote.List(ctx, nil, func(task queue.Task) {
 			n++
 			text = strings.ReplaceAll(text, fmt.Sprint("#", n), fmt.Sprint(task.ID))
 		}); err != nil {
@@ -139,7 +140,7 @@ func TestALoginGoesOnlyWithAnImage(t *testing.T) {
 }
 
 func TestRunDoesNotCallATaskCancelledThatHadEnded(t *testing.T) {
-	task := scheduler.Task{ID: 7, State: scheduler.Succeeded}
+	task := queue.Task{ID: 7, State: queue.Succeeded}
 	task.End.Reason = container.Exited
 	if said := afterCancel(task).Error(); !strings.Contains(said, "exited with code 0, before it could") {
 		t.Error(said)

@@ -13,7 +13,8 @@ import (
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/metrics"
-	"sublet.example/sublet/internal/batch/scheduler"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
+	"sublet.example/sublet/internal/batch/queue/server"
 	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/authority"
@@ -38,7 +39,7 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return badInput(err)
 	}
-	options := scheduler.Options{
+	options := server.Options{
 		Dir:         c.Data,
 		Client:      client.Options{Pool: c.Pool, Brokers: c.Brokers, TLS: credentials.ClientTLS(), Standby: c.Standby},
 		Credentials: credentials,
@@ -60,7 +61,7 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if options.Listener, err = net.Listen("tcp", c.Listen); err != nil {
 		return badInput(fmt.Errorf("--listen: %w", err))
 	}
-	s, err := scheduler.New(options)
+	s, err := server.New(options)
 	if err != nil {
 		return err
 	}
@@ -77,8 +78,8 @@ type queueFlags struct {
 	Scheduler config.Addresses `default:"localhost:7410" placeholder:"HOST:PORT" help:"The pool's schedulers; name them all (default: ${default})."`
 }
 
-func (f queueFlags) remote(credentials *pki.Credentials) *scheduler.Remote {
-	return scheduler.NewRemote(f.Scheduler, credentials.ClientTLSFor(pki.Scheduler))
+func (f queueFlags) remote(credentials *pki.Credentials) *queueclient.Remote {
+	return queueclient.NewRemote(f.Scheduler, credentials.ClientTLSFor(pki.Scheduler))
 }
 
 // outputs returns where a caller reads its containers' output. Only the scheduler knows which are a submitter's.

@@ -4,7 +4,7 @@ import (
 	"log/slog"
 
 	"sublet.example/sublet/api/apipb"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue/server"
 )
 
 type convertQueueCmd struct {
@@ -16,5 +16,5 @@ func (c *convertQueueCmd) Run(log *slog.Logger) error {
 	if err := apipb.CheckName("--pool", c.Pool); err != nil {
 		return badInput(err)
 	}
-	return scheduler.Convert(c.Data, c.Pool, log)
+	return server.Convert(c.Data, c.Pool, log)
 }

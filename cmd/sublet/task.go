@@ -11,7 +11,8 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/internal/base/config"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/ops/terminal"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -44,13 +45,13 @@ func (c *taskListCmd) Run(ctx context.Context) error {
 	}
 	table := terminal.NewTable(columns...)
 	var messages []*pb.Task
-	show := func(t scheduler.Task) {
+	show := func(t queue.Task) {
 		if c.JSON {
 			messages = append(messages, t.Message())
 			return
 		}
 		state := t.State.String()
-		if t.State == scheduler.Failed || t.Cancelling {
+		if t.State == queue.Failed || t.Cancelling {
 			state = t.Outcome()
 		}
 		cells := []any{t.ID, t.Kills, cmp.Or(t.Node, "-"), cmp.Or(t.Container, t.Last, "-"), state}
@@ -60,7 +61,7 @@ func (c *taskListCmd) Run(ctx context.Context) error {
 		table.Row(cells...)
 	}
 	if len(c.Tasks) > 0 {
-		err = eachTask(c.Tasks, show, func(id scheduler.TaskID) (scheduler.Task, error) { return remote.Wait(ctx, id, 0) })
+		err = eachTask(c.Tasks, show, func(id queue.TaskID) (queue.Task, error) { return remote.Wait(ctx, id, 0) })
 	} else {
 		err = c.list(ctx, remote, show)
 	}
@@ -74,9 +75,9 @@ func (c *taskListCmd) Run(ctx context.Context) error {
 }
 
 // list fails for a job that the scheduler does not know, or its empty list would say that no task is in those states.
-func (c *taskListCmd) list(ctx context.Context, remote *scheduler.Remote, show func(scheduler.Task)) error {
-	job, known := scheduler.TaskID(c.Job), c.Job == 0
-	err := remote.ListOf(ctx, job, c.states(), func(t scheduler.Task) {
+func (c *taskListCmd) list(ctx context.Context, remote *queueclient.Remote, show func(queue.Task)) error {
+	job, known := queue.TaskID(c.Job), c.Job == 0
+	err := remote.ListOf(ctx, job, c.states(), func(t queue.Task) {
 		known = true
 		show(t)
 	})
@@ -87,14 +88,14 @@ func (c *taskListCmd) list(ctx context.Context, remote *scheduler.Remote, show f
 		return err
 	}
 	// Tasks that were submitted together have a job's id too, and no job.
-	if problem := remote.ListOf(ctx, job, nil, func(scheduler.Task) { known = true }); problem != nil || known {
+	if problem := remote.ListOf(ctx, job, nil, func(queue.Task) { known = true }); problem != nil || known {
 		return problem
 	}
 	return err
 }
 
-func (c *taskListCmd) states() (states []scheduler.State) {
-	for state := scheduler.Queued; state <= scheduler.Cancelled; state++ {
+func (c *taskListCmd) states() (states []queue.State) {
+	for state := queue.Queued; state <= queue.Cancelled; state++ {
 		if slices.Contains(c.State, state.String()) || len(c.State) == 0 && (c.All || c.Job != 0 || !state.Final()) {
 			states = append(states, state)
 		}
@@ -103,10 +104,10 @@ func (c *taskListCmd) states() (states []scheduler.State) {
 }
 
 // eachTask makes a call for each task, and goes on past those that the scheduler does not know.
-func eachTask(ids []uint64, show func(scheduler.Task), call func(scheduler.TaskID) (scheduler.Task, error)) error {
+func eachTask(ids []uint64, show func(queue.Task), call func(queue.TaskID) (queue.Task, error)) error {
 	var unknown []uint64
 	for _, id := range ids {
-		switch task, err := call(scheduler.TaskID(id)); {
+		switch task, err := call(queue.TaskID(id)); {
 		case err == nil:
 			show(task)
 		case connect.CodeOf(err) == connect.CodeNotFound:
@@ -116,7 +117,7 @@ func eachTask(ids []uint64, show func(scheduler.Task), call func(scheduler.TaskI
 		}
 	}
 	if len(unknown) > 0 {
-		return connect.NewError(connect.CodeNotFound, fmt.Errorf("%v: %w", unknown, scheduler.ErrNotFound))
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("%v: %w", unknown, queue.ErrNotFound))
 	}
 	return nil
 }
@@ -134,6 +135,6 @@ func (c *taskCancelCmd) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	remote := c.remote(credentials)
-	show := func(t scheduler.Task) { fmt.Printf("task %d %s\n", t.ID, t.Outcome()) }
-	return eachTask(c.Tasks, show, func(id scheduler.TaskID) (scheduler.Task, error) { return remote.Cancel(ctx, id) })
+	show := func(t queue.Task) { fmt.Printf("task %d %s\n", t.ID, t.Outcome()) }
+	return eachTask(c.Tasks, show, func(id queue.TaskID) (queue.Task, error) { return remote.Cancel(ctx, id) })
 }

@@ -16,7 +16,8 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/lab/bench/fleet"
 	"sublet.example/sublet/internal/lab/judge/history"
 	"sublet.example/sublet/internal/lab/scenario"
@@ -82,11 +83,11 @@ func TestAnUpgradeUnderLoadLosesAndKillsNothing(t *testing.T) {
 	u.until("All is well", "status")
 
 	brief := stopLoad()
-	remote := scheduler.NewRemote(u.queues, u.ca.Credentials(pki.Viewer, "test").ClientTLSFor(pki.Scheduler))
+	remote := queueclient.NewRemote(u.queues, u.ca.Credentials(pki.Viewer, "test").ClientTLSFor(pki.Scheduler))
 	want := fmt.Sprint(map[string]int{"running, 0 kills": lasting, "succeeded, 0 kills": brief})
 	for began, got := time.Now(), ""; got != want; time.Sleep(200 * time.Millisecond) {
 		states := map[string]int{}
-		err := remote.List(t.Context(), nil, func(task scheduler.Task) { states[fmt.Sprintf("%v, %d kills", task.State, task.Kills)]++ })
+		err := remote.List(t.Context(), nil, func(task queue.Task) { states[fmt.Sprintf("%v, %d kills", task.State, task.Kills)]++ })
 		if got = fmt.Sprint(states); time.Since(began) > time.Minute {
 			t.Fatalf("the tasks are %s, want %s (%v)", got, want, err)
 		}

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strconv"
 
-	"sublet.example/sublet/internal/batch/scheduler"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/ops/terminal"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -33,7 +33,7 @@ func (c *usageCmd) Run(ctx context.Context) error {
 		From: c.From, To: c.To, Team: c.Team,
 		ByDay: slices.Contains(c.By, "day"), ByTeam: slices.Contains(c.By, "team"), ByJob: slices.Contains(c.By, "job"),
 	}
-	reply, err := ask(ctx, remote, scheduler.API.GetUsage, request)
+	reply, err := ask(ctx, remote, queueclient.API.GetUsage, request)
 	switch {
 	case err != nil:
 		return err

@@ -19,7 +19,7 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/pki"
 	queuepb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -116,9 +116,9 @@ func (keptFiles) ReadLogs(_ context.Context, r *pb.ReadLogsRequest) (*pb.ReadLog
 	return &pb.ReadLogsResponse{Data: []byte("new"), NextOffset: 3, Done: true}, nil
 }
 
-func fetchInto(t *testing.T, dir string, state scheduler.State, last container.ID, outputs ...string) error {
+func fetchInto(t *testing.T, dir string, state queue.State, last container.ID, outputs ...string) error {
 	return (&jobFetchCmd{To: dir}).save(t.Context(), &jobReader{
-		job: &queuepb.Job{Outputs: outputs}, tasks: []scheduler.Task{{State: state, Attempts: scheduler.Attempts{Last: last}}},
+		job: &queuepb.Job{Outputs: outputs}, tasks: []queue.Task{{State: state, Attempts: queue.Attempts{Last: last}}},
 		from: &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{keptFiles{}}},
 	})
 }
@@ -139,31 +139,31 @@ func filesIn(t *testing.T, dir string) map[string]string {
 
 func TestFetchFailsForAMissingResultAndNoOldFilePassesForIt(t *testing.T) {
 	for _, c := range []struct {
-		state scheduler.State
+		state queue.State
 		last  container.ID
 		want  map[string]string
 	}{
-		{scheduler.Succeeded, "good", map[string]string{"0.stdout": "new", "0.stderr": "new", "0/model": "new"}},
-		{scheduler.Failed, "bad", map[string]string{"0.stdout": "new", "0.stderr": "new", "stale/0/model": "old"}},
-		{scheduler.Cancelled, "", map[string]string{"stale/0.stdout": "old", "stale/0/model": "old"}},
-		{scheduler.Running, "good", map[string]string{"stale/0.stdout": "old", "stale/0/model": "old"}},
+		{queue.Succeeded, "good", map[string]string{"0.stdout": "new", "0.stderr": "new", "0/model": "new"}},
+		{queue.Failed, "bad", map[string]string{"0.stdout": "new", "0.stderr": "new", "stale/0/model": "old"}},
+		{queue.Cancelled, "", map[string]string{"stale/0.stdout": "old", "stale/0/model": "old"}},
+		{queue.Running, "good", map[string]string{"stale/0.stdout": "old", "stale/0/model": "old"}},
 	} {
 		dir := t.TempDir()
 		if err := errors.Join(os.Mkdir(dir+"/0", 0o700), os.WriteFile(dir+"/0/model", []byte("old"), 0o600), os.WriteFile(dir+"/0.stdout", []byte("old"), 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if err, got := fetchInto(t, dir, c.state, c.last, "model"), filesIn(t, dir); (err == nil) != (c.state == scheduler.Succeeded) || !maps.Equal(got, c.want) {
+		if err, got := fetchInto(t, dir, c.state, c.last, "model"), filesIn(t, dir); (err == nil) != (c.state == queue.Succeeded) || !maps.Equal(got, c.want) {
 			t.Errorf("%v: %v, and the folder has %v", c.state, err, got)
 		}
 	}
-	if fetchInto(t, t.TempDir(), scheduler.Succeeded, "good", "model", "/model") == nil {
+	if fetchInto(t, t.TempDir(), queue.Succeeded, "good", "model", "/model") == nil {
 		t.Error("one of two outputs was dropped in silence")
 	}
 }
 
 func TestFetchSavesAFileWithTheLongestName(t *testing.T) {
 	dir, name := t.TempDir(), strings.Repeat("n", 255)
-	if err := fetchInto(t, dir, scheduler.Succeeded, "good", name); err != nil || filesIn(t, dir)["0/"+name] != "new" {
+	if err := fetchInto(t, dir, queue.Succeeded, "good", name); err != nil || filesIn(t, dir)["0/"+name] != "new" {
 		t.Error(err)
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue/server"
 	"sublet.example/sublet/internal/kube/kubetest"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/pki"
@@ -265,7 +265,7 @@ func TestAPodWhoseEndAnotherSchedulerTookIsNotStartedAgain(t *testing.T) {
 	r.awaitEnd(uid, container.Exited)
 	first.Kill()
 
-	other, err := scheduler.New(scheduler.Options{Dir: t.TempDir(), Client: client.Options{
+	other, err := server.New(server.Options{Dir: t.TempDir(), Client: client.Options{
 		Pool: "default", Brokers: r.sublet.Brokers, TLS: r.sublet.TLS(pki.Scheduler, "other", "default"),
 	}})
 	kubetest.Must(t, err)

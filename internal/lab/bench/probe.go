@@ -10,7 +10,7 @@ import (
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue/server"
 	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/mono"
 )
@@ -25,7 +25,7 @@ const (
 )
 
 // probe sends the probes under the scheduler's own session, so that they take the path of its requests.
-func (a *assignment) probe(ctx context.Context, s *scenario.Scenario, batch *scheduler.Scheduler) error {
+func (a *assignment) probe(ctx context.Context, s *scenario.Scenario, batch *server.Scheduler) error {
 	times := slices.Clone(a.ProbeAt)
 	for _, e := range s.Timeline() {
 		if e.Target.OnBrokers() {

@@ -12,7 +12,8 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/internal/base/gctune"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	"sublet.example/sublet/internal/batch/queue/server"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/lab/judge/history"
 	"sublet.example/sublet/internal/lab/judge/history/schedtap"
@@ -45,7 +46,7 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 	origin := time.Now().Add(-a.now())
 	at := func(mono.Time) time.Duration { return time.Since(origin) }
 	tap := &schedulerTap{schedtap.Observer{Tap: history.NewSchedulerTap(record, a.Run), At: at}, record}
-	options := scheduler.Options{
+	options := server.Options{
 		Dir: a.Dir, Observer: tap, Logger: a.log, CountFromOne: true,
 		Client: client.Options{Pool: pool, Brokers: a.Plan.Brokers(), TLS: a.credentials.ClientTLS(), Dial: a.gate.Dial},
 	}
@@ -55,7 +56,7 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	batch, err := scheduler.New(options)
+	batch, err := server.New(options)
 	if err != nil {
 		return err
 	}
@@ -70,15 +71,15 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 }
 
 // submit queues the scenario's tasks as they arrive. After a restart it passes over those that the queue has stored.
-func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *scheduler.Scheduler, tap *schedulerTap) error {
+func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *server.Scheduler, tap *schedulerTap) error {
 	if !a.reach(ctx, 0) {
 		return nil
 	}
 	source, stored := scenario.NewSource(s), batch.Counts().Submitted
 	return every(ctx, submitEvery, func() error {
-		due := slices.DeleteFunc(source.Due(a.now(), batch.Counts().ByState[scheduler.Queued]), func(t scenario.Task) bool { return t.Number < stored })
+		due := slices.DeleteFunc(source.Due(a.now(), batch.Counts().ByState[queue.Queued]), func(t scenario.Task) bool { return t.Number < stored })
 		for tasks := range slices.Chunk(due, submitBatch) {
-			submissions := make([]scheduler.Submission, len(tasks))
+			submissions := make([]queue.Submission, len(tasks))
 			for i, t := range tasks {
 				if submissions[i].Spec = t.Spec; a.Tasks != nil {
 					submissions[i].Spec = a.Tasks.Task(t.Spec)
@@ -94,9 +95,9 @@ func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *sc
 	})
 }
 
-func glanceAt(batch *scheduler.Scheduler) glance {
+func glanceAt(batch *server.Scheduler) glance {
 	states := batch.Counts().ByState
-	g := glance{Queued: states[scheduler.Queued], Unfinished: states[scheduler.Starting] + states[scheduler.Running]}
+	g := glance{Queued: states[queue.Queued], Unfinished: states[queue.Starting] + states[queue.Running]}
 	batch.Do(func(_ mono.Time, core *session.Core) {
 		if !core.CaughtUp() {
 			g.Unfinished++ // It can't know yet.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/api"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/lab/simnode"
@@ -85,7 +85,7 @@ func (p *schedulerProcess) cancelTask() {
 	const recent = 30
 	c := p.control
 	if p.core != nil && p.gate.pauses == 0 && c.agenda.now < c.world.Mischief.Until {
-		task := p.mark.Next - scheduler.TaskID(c.random.Uint64N(min(recent, uint64(p.mark.Next))))
+		task := p.mark.Next - queue.TaskID(c.random.Uint64N(min(recent, uint64(p.mark.Next))))
 		p.core.Cancel(p.now(), task) // The task may be over already.
 		p.work.after(0)
 	}

@@ -8,7 +8,7 @@ import (
 
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/lab/judge/history"
 	"sublet.example/sublet/internal/lab/judge/history/schedtap"
 	"sublet.example/sublet/internal/lab/scenario"
@@ -29,27 +29,27 @@ type schedulerProcess struct {
 	work        *chore
 
 	kills   int
-	core    *scheduler.Core // Nil while it is dead, and so is client.
+	core    *queue.Core // Nil while it is dead, and so is client.
 	client  *session.Core
 	streams map[session.Tag]*stream
 	saving  bool
-	spare   scheduler.Changes
+	spare   queue.Changes
 
 	source    *scenario.Source
 	unsaved   []scenario.Task // Their submitters try again after a crash.
 	submitted int             // How many of them the core has.
 
-	stored map[scheduler.TaskID]scheduler.Task // The unfinished tasks on disk.
-	specs  map[scheduler.TaskID]*container.Spec
-	mark   scheduler.Mark
+	stored map[queue.TaskID]queue.Task // The unfinished tasks on disk.
+	specs  map[queue.TaskID]*container.Spec
+	mark   queue.Mark
 }
 
-func (c *control) newScheduler(pool, queue string) *schedulerProcess {
+func (c *control) newScheduler(pool, name string) *schedulerProcess {
 	w := c.world
 	p := &schedulerProcess{
-		control: c, pool: pool, queue: queue, gate: gate{agenda: &c.agenda}, clock: w.newClock(c.random, 0),
+		control: c, pool: pool, queue: name, gate: gate{agenda: &c.agenda}, clock: w.newClock(c.random, 0),
 		source: scenario.NewPartSource(w.scenario, w.cluster.index, len(w.nodes)),
-		stored: map[scheduler.TaskID]scheduler.Task{}, specs: map[scheduler.TaskID]*container.Spec{}, mark: scheduler.Mark{Next: 1},
+		stored: map[queue.TaskID]queue.Task{}, specs: map[queue.TaskID]*container.Spec{}, mark: queue.Mark{Next: 1},
 	}
 	p.tap.Tap, p.tap.At = history.NewSchedulerTap(w.sink, w.run), func(mono.Time) time.Duration { return c.agenda.now }
 	p.work = newChore(&c.agenda, p.step)
@@ -65,8 +65,8 @@ func (p *schedulerProcess) start() {
 	if p.kills > 0 || p.core != nil {
 		return
 	}
-	tasks := slices.SortedFunc(maps.Values(p.stored), func(a, b scheduler.Task) int { return cmp.Compare(a.ID, b.ID) })
-	p.core = scheduler.NewCore(p.queue, &p.tap)
+	tasks := slices.SortedFunc(maps.Values(p.stored), func(a, b queue.Task) int { return cmp.Compare(a.ID, b.ID) })
+	p.core = queue.NewCore(p.queue, &p.tap)
 	p.core.Replay(p.mark, tasks...)
 	p.client = session.New(session.Config{Pool: p.pool, Seeds: p.control.world.addresses, Observer: &p.tap}, p, p.core)
 	p.core.Attach(p.client)
@@ -110,13 +110,13 @@ func (p *schedulerProcess) step() {
 	}
 	p.core.SetPaused(now >= p.control.world.scenario.Duration)
 	p.client.Step(p.now())
-	for _, id := range p.core.Wanted() {
-		p.core.Loaded(id, p.specs[id])
+	for _, wanted := range p.core.Wanted() {
+		p.core.Loaded(wanted.Task, p.specs[wanted.Task])
 		p.work.after(0)
 	}
-	p.take(p.source.Due(now, p.core.Counts().ByState[scheduler.Queued]+len(p.unsaved)-p.submitted))
+	p.take(p.source.Due(now, p.core.Counts().ByState[queue.Queued]+len(p.unsaved)-p.submitted))
 	for ; p.submitted < len(p.unsaved) && p.core.Fits(1, 0) == nil; p.submitted++ {
-		p.core.Submit(p.now(), "", scheduler.Submission{Spec: p.unsaved[p.submitted].Spec, DiscardOutput: true})
+		p.core.Submit(p.now(), "", queue.Submission{Spec: p.unsaved[p.submitted].Spec, DiscardOutput: true})
 	}
 	p.save()
 }
@@ -134,7 +134,7 @@ func (p *schedulerProcess) save() {
 	}
 	core, changes := p.core, p.core.Unsaved(p.spare)
 	if p.spare = changes; len(changes.Tasks) == 0 && changes.Mark == p.mark {
-		p.spare = scheduler.Changes{}
+		p.spare = queue.Changes{}
 		return
 	}
 	p.saving = true
@@ -146,7 +146,7 @@ func (p *schedulerProcess) save() {
 	})
 }
 
-func (p *schedulerProcess) store(changes scheduler.Changes) {
+func (p *schedulerProcess) store(changes queue.Changes) {
 	for _, added := range changes.Added {
 		p.specs[added.ID] = added.Spec
 	}
@@ -162,7 +162,7 @@ func (p *schedulerProcess) store(changes scheduler.Changes) {
 	p.unsaved, p.submitted, p.mark = slices.Delete(p.unsaved, 0, n), p.submitted-n, changes.Mark
 }
 
-func (p *schedulerProcess) saved(core *scheduler.Core, changes scheduler.Changes) {
+func (p *schedulerProcess) saved(core *queue.Core, changes queue.Changes) {
 	if p.core == core {
 		p.saving = false
 		core.Saved(p.now(), changes)
@@ -187,4 +187,4 @@ type observer struct {
 	views     views         // Nil with one pool.
 }
 
-func (o *observer) Started(now mono.Time, _ scheduler.TaskID) { o.startedAt = o.At(now) }
+func (o *observer) Started(now mono.Time, _ queue.TaskID) { o.startedAt = o.At(now) }

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/lab/judge/report"
 	"sublet.example/sublet/internal/lab/scenario"
@@ -114,7 +114,7 @@ func (r *recovery) checkNode(p *schedulerProcess, n *node) error {
 	if seen == nil || seen.Grant.Version.Epoch != known.Epoch || seen.Grant.Version.Counter == 0 {
 		return fmt.Errorf("no recovery: the scheduler has no grant of epoch %d of %s", known.Epoch, n.name)
 	}
-	stalled := p.tap.startedAt < r.world.scenario.Duration-calm/2 && p.core.Counts().ByState[scheduler.Queued] > 0
+	stalled := p.tap.startedAt < r.world.scenario.Duration-calm/2 && p.core.Counts().ByState[queue.Queued] > 0
 	if stalled && !r.mayStandEmpty && seen.Grant.Allocated.IsZero() && !r.onlyLargerTasksWait(p, seen.Grant.Target) {
 		return fmt.Errorf("no recovery: tasks wait and %s is empty, but none has started since %v", n.name, p.tap.startedAt)
 	}
@@ -125,7 +125,7 @@ func (r *recovery) checkNode(p *schedulerProcess, n *node) error {
 // A backlog fills up with those that don't fit.
 func (r *recovery) onlyLargerTasksWait(p *schedulerProcess, target grant.Resources) bool {
 	for id, t := range p.stored {
-		if now, ok := p.core.Get(id); ok && now.State == scheduler.Queued && t.Shape.Request.Fits(target) {
+		if now, ok := p.core.Get(id); ok && now.State == queue.Queued && t.Shape.Request.Fits(target) {
 			return false
 		}
 	}

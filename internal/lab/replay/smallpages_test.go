@@ -8,7 +8,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/lab/judge/history"
 )
 
@@ -17,8 +17,8 @@ const smallPaged = "cpu: 1, memory: 2Gi, median: 20s, sigma: 0, max: 20s, huge: 
 
 // fates follows those tasks.
 type fates struct {
-	starts     map[scheduler.TaskID][]time.Duration
-	finishedAt map[scheduler.TaskID]time.Duration
+	starts     map[queue.TaskID][]time.Duration
+	finishedAt map[queue.TaskID]time.Duration
 }
 
 func (f *fates) Node(int) history.NodeSink { return f }
@@ -27,7 +27,7 @@ func (f *fates) Fault(history.Fault)       {}
 func (f *fates) Step(*history.Step)        {}
 
 func (f *fates) Event(e *history.Event) {
-	switch _, task := scheduler.TaskOf(e.ID); {
+	switch _, task := queue.TaskOf(e.ID); {
 	case e.Kind == history.Started && e.Size.Memory >= 2*grant.GiB:
 		f.starts[task] = append(f.starts[task], e.At)
 	case e.Kind == history.Died && e.Reason == container.Exited && f.starts[task] != nil:
@@ -45,7 +45,7 @@ func smallNodes(name string, nodes int, requested, load string) string {
 
 func fatesIn(t *testing.T, duration, fleet, batch string) *fates {
 	t.Parallel()
-	f := &fates{map[scheduler.TaskID][]time.Duration{}, map[scheduler.TaskID]time.Duration{}}
+	f := &fates{map[queue.TaskID][]time.Duration{}, map[queue.TaskID]time.Duration{}}
 	trial := Trial{MayStandEmpty: true, Scenario: fmt.Sprintf("name: small\nseed: 1\nduration: %s\nwarmup: 10s\nfleet:%s\nbatch: %s\n", duration, fleet, batch)}
 	if _, err := trial.Run(t.Context(), Options{Also: f}); err != nil {
 		t.Fatal(err)

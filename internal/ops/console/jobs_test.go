@@ -18,7 +18,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"sublet.example/sublet/client"
-	"sublet.example/sublet/internal/batch/scheduler"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
+	"sublet.example/sublet/internal/batch/queue/server"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/ops/console"
 	"sublet.example/sublet/internal/ops/console/relay"
@@ -123,7 +124,7 @@ func TestUsageShowsSharesAndPutsTheLargestFirst(t *testing.T) {
 // startScheduler returns its address, and a function that stops it.
 func startScheduler(t *testing.T, c *benchtest.Cluster) (address string, stop func()) {
 	credentials, listener := c.CA.Credentials(pki.Scheduler, "scheduler", "default"), must(net.Listen("tcp", "127.0.0.1:0"))
-	s := must(scheduler.New(scheduler.Options{
+	s := must(server.New(server.Options{
 		Dir: t.TempDir(), Credentials: credentials, Listener: listener, Logger: slog.New(slog.DiscardHandler),
 		Client: client.Options{Pool: "default", Brokers: c.Brokers, TLS: credentials.ClientTLS()},
 	}))
@@ -149,8 +150,8 @@ func submit(t *testing.T, c *benchtest.Cluster, address, team, name string, core
 	for _, ms := range lengths {
 		request.Tasks = append(request.Tasks, &qpb.JobTask{Args: []string{fmt.Sprint("--run-ms=", ms)}})
 	}
-	remote := scheduler.NewRemote([]string{address}, c.CA.Credentials(pki.Submitter, team).ClientTLSFor(pki.Scheduler))
-	return fmt.Sprint(must(client.Call(t.Context(), &remote.Servers, scheduler.API.SubmitJob, request)).GetJob().GetId())
+	remote := queueclient.NewRemote([]string{address}, c.CA.Credentials(pki.Submitter, team).ClientTLSFor(pki.Scheduler))
+	return fmt.Sprint(must(client.Call(t.Context(), &remote.Servers, queueclient.API.SubmitJob, request)).GetJob().GetId())
 }
 
 func TestOnAPhoneABrowserFollowsAJobToItsFailedTaskAndItsUsage(t *testing.T) {

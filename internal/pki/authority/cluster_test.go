@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"sublet.example/sublet/client"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
+	"sublet.example/sublet/internal/batch/queue/server"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/authority"
@@ -49,7 +51,7 @@ func TestASerialRevokedThroughABrokerIsNotRenewed(t *testing.T) {
 // serveQueue runs a scheduler until stop, and returns its API's address.
 func serveQueue(t *testing.T, c *benchtest.Cluster, dir string, dial client.DialFunc) (address string, stop func()) {
 	credentials, listener := c.CA.Credentials(pki.Scheduler, "s", "default"), must(net.Listen("tcp", "127.0.0.1:0"))
-	s := must(scheduler.New(scheduler.Options{
+	s := must(server.New(server.Options{
 		Dir: dir, Listener: listener, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
 		Client: client.Options{Pool: "default", Brokers: c.Brokers, TLS: credentials.ClientTLS(), Dial: dial},
 	}))
@@ -70,9 +72,9 @@ func TestARevocationReachesTheSchedulersAPIAndOutlastsItsRestart(t *testing.T) {
 	s := must(authority.Init(t.TempDir(), c.CA.CA))
 	leaver, stayer := issue(s, pki.Operator, "leaver"), issue(s, pki.Operator, "stayer")
 	caller := func(address string, who *pki.Credentials) func() bool {
-		remote := scheduler.NewRemote([]string{address}, who.ClientTLSFor(pki.Scheduler)) // It keeps its connection.
+		remote := queueclient.NewRemote([]string{address}, who.ClientTLSFor(pki.Scheduler)) // It keeps its connection.
 		remote.Patience = 0
-		return func() bool { return remote.List(t.Context(), nil, func(scheduler.Task) {}) == nil }
+		return func() bool { return remote.List(t.Context(), nil, func(queue.Task) {}) == nil }
 	}
 	address, stop := serveQueue(t, c, dir, nil)
 	served := caller(address, leaver)

@@ -11,7 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/lab/kit/child"
 	"sublet.example/sublet/internal/lab/kit/reserve"
 	"sublet.example/sublet/internal/node/linux"
@@ -25,7 +26,7 @@ type cluster struct {
 	Contender
 	home  string
 	parts []*child.Process
-	queue *scheduler.Remote
+	queue *queueclient.Remote
 }
 
 // program returns the path of the contender's `sublet`.
@@ -80,7 +81,7 @@ func (c *cluster) start(ctx context.Context) (err error) {
 	if err := cmp.Or(readErr, err, c.startPart(pki.Scheduler, "scheduler", "--brokers", broker, "--listen", queue)); err != nil {
 		return err
 	}
-	c.queue = scheduler.NewRemote([]string{queue}, credentials.ClientTLSFor(pki.Scheduler))
+	c.queue = queueclient.NewRemote([]string{queue}, credentials.ClientTLSFor(pki.Scheduler))
 	return c.withLog("agent", c.startAgent(ctx, broker))
 }
 
@@ -138,8 +139,8 @@ func (c *cluster) begin(ctx context.Context, _ mono.Time) error {
 func (c *cluster) end() (killed int, err error) {
 	if c.queue != nil {
 		var failure error
-		err = c.queue.List(context.Background(), nil, func(t scheduler.Task) {
-			if killed += int(t.Kills); t.State == scheduler.Failed {
+		err = c.queue.List(context.Background(), nil, func(t queue.Task) {
+			if killed += int(t.Kills); t.State == queue.Failed {
 				failure = fmt.Errorf("task %d %s", t.ID, t.Outcome())
 			}
 		})

@@ -25,7 +25,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/api/apipb"
-	"sublet.example/sublet/internal/batch/scheduler"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/ops/console"
 	"sublet.example/sublet/internal/ops/operator"
 	"sublet.example/sublet/internal/pki"
@@ -74,8 +74,8 @@ func Listen(address string, cluster Cluster, invite func(link string)) (*Server,
 		s.brokers = operator.New(cluster.Brokers, cluster.Credentials.ClientTLS())
 	}
 	if len(cluster.Schedulers) > 0 {
-		remote := scheduler.NewRemote(cluster.Schedulers, cluster.Credentials.ClientTLSFor(pki.Scheduler))
-		schedulers := apipb.Each(remote.Clients, func(c scheduler.API) console.Scheduler { return c })
+		remote := queueclient.NewRemote(cluster.Schedulers, cluster.Credentials.ClientTLSFor(pki.Scheduler))
+		schedulers := apipb.Each(remote.Clients, func(c queueclient.API) console.Scheduler { return c })
 		s.jobs = http.StripPrefix(s.prefix, console.NewJobPages(schedulers, s.brokers == nil))
 	}
 	return s, nil

@@ -8,25 +8,25 @@ import (
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/lab/judge/history"
 	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/mono"
 )
 
-// Observer is a scheduler.Observer that records what the scheduler sends and receives.
+// Observer is a queue.Observer that records what the scheduler sends and receives.
 type Observer struct {
-	scheduler.Unobserved
+	queue.Unobserved
 	Tap *history.SchedulerTap
 	At  func(mono.Time) time.Duration // The time of the run, for a reading of the scheduler's clock.
 }
 
 // Due records a task's arrival. A harness submits tasks in order, each once, so the source's nth is the queue's n+1.
 func (o *Observer) Due(t *scenario.Task) {
-	o.Tap.Arrived(t.Arrived, name(scheduler.TaskID(t.Number+1)), t.Spec.Request)
+	o.Tap.Arrived(t.Arrived, name(queue.TaskID(t.Number+1)), t.Spec.Request)
 }
 
-func name(id scheduler.TaskID) string { return strconv.FormatUint(uint64(id), 10) }
+func name(id queue.TaskID) string { return strconv.FormatUint(uint64(id), 10) }
 
 // Opened records that the view starts afresh, with the session's unfinished records.
 func (o *Observer) Opened(now mono.Time, opened *api.Opened) {
@@ -38,7 +38,7 @@ func (o *Observer) Opened(now mono.Time, opened *api.Opened) {
 
 // Requested records a request. One that belongs to no task is a probe.
 func (o *Observer) Requested(now mono.Time, r *api.Request) {
-	if _, task := scheduler.TaskOf(r.ID); task != 0 {
+	if _, task := queue.TaskOf(r.ID); task != 0 {
 		o.Tap.Requested(o.At(now), name(task), r)
 	} else {
 		o.Tap.Probed(o.At(now), r)

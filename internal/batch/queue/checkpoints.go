@@ -1,0 +1,40 @@
+package queue
+
+import (
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+)
+
+// checkpointState is what the queue stores about a task's checkpoint.
+type checkpointState struct {
+	// saver is the container whose save the next one waits for. A spec that names one goes to no node of 0.3.0, which could not read that save.
+	saver container.ID
+	used  bool // The store may have something of it, which is deleted once the task is final.
+}
+
+func (t *task) saver() container.ID {
+	if t.tries == nil {
+		return ""
+	}
+	return t.checkpoint.saver
+}
+
+// noteSaver takes the end of one of a task's containers. A lost node could not say that a save follows, but may be making one.
+func (c *Core) noteSaver(t *task, r *container.Record) {
+	saves := r.End.SavesCheckpoint
+	if t.checkpoint.used && r.End.Reason == container.NodeLost {
+		node := c.link.Node(r.Node)
+		saves = node != nil && node.Grant.Level >= grant.Level040
+	}
+	if saves {
+		t.checkpoint = checkpointState{saver: r.ID, used: true}
+	}
+}
+
+// HasCheckpoint reports whether the cluster's store may have a checkpoint of the task.
+func (t *Task) HasCheckpoint() bool { return t.checkpoint.used }
+
+// CheckpointsDeleted has it stored that the checkpoints of some final tasks are gone.
+func (c *Core) CheckpointsDeleted(tasks []uint64) {
+	c.unsaved.DeletedCheckpoints = append(c.unsaved.DeletedCheckpoints, tasks...)
+}

@@ -1,0 +1,43 @@
+package queue
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/batch/queue/queuetest"
+)
+
+func TestATaskNamesItsLastSaverAndStaysOffOlderNodesAfterIt(t *testing.T) {
+	for _, first := range []container.End{{Reason: container.Drained, SavesCheckpoint: true}, {Reason: container.NodeLost}} {
+		w, spec := newWorld(t, 0), queuetest.JobSpec()(0)
+		spec.Checkpoint, spec.CheckpointAfter = "/saved", "the-submitters"
+		w.settle()
+		id := w.submit(spec)
+		attempt := func(after container.ID, end container.End) container.ID {
+			t.Helper()
+			w.settleFor(10 * time.Minute)
+			if len(w.running()) != 1 || w.lastSpec.CheckpointAfter != after {
+				t.Fatalf("%v: %v run, after %q and not %q", first.Reason, w.running(), w.lastSpec.CheckpointAfter, after)
+			}
+			ran := w.running()[0]
+			w.end(ran, end.Reason, 0)
+			w.ends[len(w.ends)-1].End = end
+			return ran
+		}
+		w.lend("n", 2, 1, true)
+		attempt("", container.End{Reason: container.NodeLost}) // On an older node, whose save needs no naming.
+		w.settleFor(10 * time.Minute)
+		w.lend("n", 3, 1, false)
+		saver := attempt("", first)
+		attempt(saver, container.End{Reason: container.Drained}) // It was killed before its restore.
+		w.lend("n", 4, 0, false)
+		w.crash()
+		w.settle()
+		w.lend("old", 5, 1, true)
+		w.settleFor(10 * time.Minute)
+		w.want(id, Queued, 3)
+		w.lend("old", 6, 1, false)
+		attempt(saver, container.End{Reason: container.Exited})
+	}
+}

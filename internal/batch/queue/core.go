@@ -1,0 +1,459 @@
+package queue
+
+import (
+	"cmp"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/placement"
+	"sublet.example/sublet/internal/batch/retry"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+const (
+	maxSignalled = container.MaxSignalled
+	// maxOffers bounds one Ready, in which all of a job's tasks could be diverted. The window for starts is far smaller.
+	maxOffers = 1 << 15
+)
+
+// Observer sees everything that the scheduler sends and receives, and its tasks' arrivals and first starts.
+// [TaskOf] tells which task an id belongs to.
+type Observer interface {
+	session.Observer
+	// Arrived comes when a task is stored.
+	Arrived(now mono.Time, task TaskID, spec *container.Spec)
+	// Started comes with a task's first acknowledgement. A start that a crash hid shows only in Opened.
+	Started(now mono.Time, task TaskID)
+}
+
+// Unobserved is an Observer that does nothing. Embed it to observe only some things.
+type Unobserved struct{ session.Unobserved }
+
+// Arrived does nothing.
+func (Unobserved) Arrived(mono.Time, TaskID, *container.Spec) {}
+
+// Started does nothing.
+func (Unobserved) Started(mono.Time, TaskID) {}
+
+// Core is the scheduler's logic. It is the Handler of a [session.Core]. Its driver also takes [Core.Unsaved], stores
+// that, and calls [Core.Saved]; and it reads the specs that are [Core.Wanted]. It is not safe for concurrent use.
+type Core struct {
+	observer Observer
+	placer   *placement.Placer[*task]
+	paused   bool
+	wallAt0  Time      // The wall clock when the monotonic one read zero.
+	born     mono.Time // The queue's age is the time since.
+
+	queue      string
+	next       TaskID
+	tasks      map[TaskID]*task
+	cancelling map[TaskID]*task // Those of the tasks that are.
+	lastJob    *job             // For Replay to share.
+	firstOwn   TaskID           // The tasks from here on were submitted to this Core.
+	counts     Counts           // Counts adds those that follow from inPhase.
+	inPhase    [phases]int      // That of gone means nothing.
+	backoffs   backoffs
+	finder     session.Finder
+	// refusedTasks has a task for each set of refusers, by when to look at that next.
+	refusedTasks backoffs
+	// nodesUnseenUntil is when a node that this session has not seen can no longer have lent within otherNodesPatience.
+	nodesUnseenUntil mono.Time
+	specs
+	jobs
+	teams
+	collection
+	pace
+	restores
+
+	unsaved  Changes
+	usage    map[UsageKey]*pb.Usage // Unsaved too.
+	unstored []*task                // Submitted and not yet saved, in order.
+	read     grant.Cursor           // The tasks reflect the ends up to here, unless session has read further.
+	saved    Mark                   // How far the store has come.
+	link     *session.Core          // See Attach.
+	session  *session.Core          // Nil until the present session is ready.
+	word     string                 // The present session's, for ids. Empty while there is none.
+	stops    []container.ID         // For the next Ready.
+	id       []byte                 // A buffer.
+}
+
+// NewCore returns an empty Core, which [Core.Replay] can fill. The queue's name starts each container's id, so it is
+// drawn at random for a new queue, and has no hyphen. The observer may be nil. Give the same one to the session.
+func NewCore(queue string, observer Observer) *Core {
+	if observer == nil {
+		observer = Unobserved{}
+	}
+	placer := placement.New[*task]()
+	placer.ConstraintOf = (*task).constraint
+	return &Core{
+		observer: observer, placer: placer, queue: queue, next: 1,
+		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(job),
+		jobs: jobs{open: map[TaskID]*job{}, dependents: map[TaskID][]*job{}}, usage: map[UsageKey]*pb.Usage{},
+		teams:      teams{policy: new(pb.Teams), numbers: map[string]placement.Team{}},
+		collection: collection{backlog: newBacklog(), collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}, strays: map[TaskID]*container.Record{}},
+		specs:      specs{held: map[TaskID]*container.Spec{}, reserved: map[int]grant.Resources{}},
+	}
+}
+
+// Attach gives the Core the session that it handles, before that is first stepped. Ends come before [Core.Ready] does,
+// and must be stored with their cursor, or they would count again.
+func (c *Core) Attach(link *session.Core) { c.link = link }
+
+// Lead starts a leader's term, after the last [Core.Replay]. The queue has had so many changes, and its age is the time since born.
+func (c *Core) Lead(now, born mono.Time, changes uint64) {
+	c.born = born
+	c.guessVouched(changes)
+	for _, t := range sorted(c.collecting, func(*task) bool { return true }) {
+		c.addExit(now, t)
+	}
+}
+
+// SetPaused stops or resumes the placing of tasks.
+func (c *Core) SetPaused(paused bool) { c.paused = paused }
+
+// SetClock says what the wall clock reads now. It is used only for the times that tasks show.
+func (c *Core) SetClock(now mono.Time, wall time.Time) {
+	c.wallAt0 = Time(wall.UnixMicro() - now.Sub(0).Microseconds())
+}
+
+func (c *Core) wall(now mono.Time) Time { return c.wallAt0 + Time(now.Sub(0).Microseconds()) }
+
+// Opened rebuilds what runs where from the ledger's word alone.
+func (c *Core) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
+	c.leaveSession()
+	c.doubtNodes(now, opened)
+	c.noteGap(now, opened)
+	c.word = opened.Session.Word()
+	for _, r := range opened.Unfinished {
+		c.inTurn(now, func(now mono.Time) { c.adopt(now, &r) })
+	}
+	return c.read
+}
+
+// adopt takes a container of an earlier session. An intent counts as running: either it is, or its refusal will come among the ends.
+func (c *Core) adopt(now mono.Time, r *container.Record) {
+	t := c.taskOf(r.ID)
+	switch {
+	case t == nil: // Another queue's. It keeps its room, and is left to finish.
+		return
+	case t.hasCounted(r.ID): // It ended after the ledger's backup.
+		return
+	case t.phase == collecting:
+		c.strays[t.id] = r
+		return
+	}
+	c.setPhase(t, running)
+	c.markStarted(t)
+	c.jobStarted(now, t.job)
+	if t.Container, t.Node = r.ID, r.Node; t.Last != r.ID {
+		t.Last, t.Started = r.ID, c.wall(now)
+		c.note(t)
+	}
+	if t.cancelling && !r.Stopping {
+		c.stops = append(c.stops, r.ID)
+	}
+}
+
+// inTouch reports whether the tasks are as the ledger has them now.
+func (c *Core) inTouch(now mono.Time) bool { return c.session != nil && c.session.InTouch(now) }
+
+// Lost forgets what runs where.
+func (c *Core) Lost(mono.Time) { c.leaveSession() }
+
+func (c *Core) leaveSession() {
+	c.read = c.Mark().Read
+	c.word, c.session, c.stops, c.later = "", nil, nil, nil
+	c.finder = session.Finder{}
+	clear(c.strays)
+	c.dropPicks()
+	if c.inPhase[starting]+c.inPhase[running] == 0 {
+		return
+	}
+	for _, t := range slices.Backward(sorted(c.tasks, func(t *task) bool { return t.phase == starting || t.phase == running })) {
+		c.requeue(t)
+	}
+}
+
+// Changed tells placement.
+func (c *Core) Changed(now mono.Time, n *session.Node) {
+	c.placer.SetNode(now, n.Index, placement.RoomOn(n, c.room(n)))
+}
+
+// Prefetch implements [session.Prefetcher].
+func (c *Core) Prefetch(nodes []*session.Node, ends []container.Record) {
+	for _, n := range nodes {
+		c.placer.Prefetch(n.Index)
+	}
+	ids, tasks := make([]TaskID, 0, 64), make([]*task, 0, 64)
+	for i := range ends {
+		_, id := TaskOf(ends[i].ID)
+		ids = append(ids, id)
+	}
+	for _, id := range ids {
+		if t := c.tasks[id]; t != nil {
+			tasks = append(tasks, t)
+		}
+	}
+	var sum int
+	for _, id := range ids {
+		runtime.KeepAlive(c.held[id])
+	}
+	for _, t := range tasks {
+		if t.tries != nil {
+			sum += len(t.Container) + int(t.requests) + int(t.job.ID)
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// Ready places as many tasks as fit and as the brokers can take.
+func (c *Core) Ready(now mono.Time, s *session.Core) {
+	c.catchUp(now, fullChange)
+	if c.session == nil && len(c.later) == 0 {
+		c.session = s
+		c.resumeChores(now)
+		c.endCancelled(now)
+	}
+	s.Confirm(c.saved.Read)
+	s.SetMark(c.saved.vouched)
+	for _, id := range c.stops {
+		s.Stop(id)
+	}
+	c.stops = c.stops[:0]
+	if c.behind() {
+		return
+	}
+	c.endBackoffs(now)
+	c.closeLagging(now)
+	c.startPicks(now)
+	c.failRefused(now)
+	for offers := 0; offers < maxOffers && !c.paused && !c.Full() && c.mayPick(s.Window()); offers++ {
+		t, index, ok := c.placer.Next(now)
+		if !ok {
+			return
+		}
+		c.setPhase(t, loading)
+		switch node := s.Nodes()[index]; {
+		case !t.constraint().Allows(node): // Its job's refusers have grown since it entered the line.
+			c.Changed(now, node)
+			c.enqueue(t, c.placer.Divert)
+		case !s.Admits(c.picked.Add(t.shape.Request)):
+			c.Changed(now, node)
+			c.enqueue(t, c.placer.PutBack)
+			return
+		case c.held[t.id] == nil:
+			c.pick(t, index)
+		case c.divertIfTooOld(t, node):
+			c.Changed(now, node)
+		default:
+			c.start(now, t, node)
+		}
+	}
+}
+
+// endCancelled is for the start of a session. Only then is it known that the cancelled tasks with no container did not run to their end.
+func (c *Core) endCancelled(now mono.Time) {
+	for _, id := range slices.Sorted(maps.Keys(c.cancelling)) {
+		c.inTurn(now, func(now mono.Time) {
+			if t := c.tasks[id]; t != nil && t.phase.queued() {
+				c.finish(now, t, Cancelled)
+			}
+		})
+	}
+}
+
+// start asks a node for a container. The task's spec is held.
+func (c *Core) start(now mono.Time, t *task, node *session.Node) {
+	t.try()
+	spec := c.specToRun(t)
+	if node = c.nodeFor(now, t, spec, node); node == nil {
+		return
+	}
+	t.requests++
+	t.checkpoint.used = spec.Checkpoint != ""
+	c.id = AppendContainerID(c.id[:0], c.queue, t.id, c.word, t.requests)
+	t.Container, t.Node, t.nodeIndex = container.ID(c.id), node.Grant.Node, node.Index
+	c.setPhase(t, starting)
+	if err := c.session.Allocate(now, t.Container, node, spec); err != nil {
+		// A stored spec that an older version allowed.
+		c.Changed(now, node)
+		t.Container, t.Node, t.End = "", "", container.End{Reason: container.FailedToStart, Detail: err.Error()}
+		c.finish(now, t, Failed)
+	}
+}
+
+// Answered starts a task, or puts it back in line.
+func (c *Core) Answered(now mono.Time, answer *api.Answer) {
+	if c.behind() {
+		kept := *answer
+		c.later = append(c.later, func(now mono.Time) { c.takeAnswer(now, &kept) })
+	} else {
+		c.takeAnswer(now, answer)
+	}
+}
+
+func (c *Core) takeAnswer(now mono.Time, answer *api.Answer) {
+	t := c.taskOf(answer.ID)
+	switch {
+	case t == nil || t.Container != answer.ID:
+	case answer.Outcome == api.Acknowledged:
+		c.setPhase(t, running)
+		c.dropSpec(t)
+		t.refusers = nil
+		t.Last, t.Started, t.startedAt = answer.ID, c.wall(now), now
+		c.note(t)
+		if !t.started {
+			c.markStarted(t)
+			c.jobStarted(now, t.job)
+			c.observer.Started(now, t.id)
+		}
+	default:
+		c.refused(now, t, answer.Refusal)
+	}
+}
+
+func (c *Core) refused(now mono.Time, t *task, why container.Refusal) {
+	c.counts.Refusals++
+	if why == container.NotAllowed {
+		c.disallow(now, t, c.link.Node(t.Node))
+	}
+	t.Container, t.Node = "", ""
+	c.runAgain(now, t)
+}
+
+// Ended finishes a task, or puts it back in line if its container was disrupted or its job retries it.
+func (c *Core) Ended(now mono.Time, r *container.Record) {
+	if c.behind() {
+		kept := *r
+		c.later = append(c.later, func(now mono.Time) { c.takeEnd(now, &kept) })
+	} else {
+		c.takeEnd(now, r)
+	}
+}
+
+func (c *Core) takeEnd(now mono.Time, r *container.Record) {
+	t := c.taskOf(r.ID)
+	if t == nil || t.hasCounted(r.ID) {
+		return
+	}
+	if t.phase == collecting {
+		c.endStray(now, t, r)
+		return
+	}
+	present := t.Container == r.ID
+	if r.State == container.Refused {
+		if present {
+			c.refused(now, t, r.Refusal)
+		}
+		return
+	}
+	c.markStarted(t)
+	c.jobStarted(now, t.job)
+	t.renewHope(now)
+	r = t.blameForSignals(r)
+	c.account(now, t, r)
+	t.count(r.ID)
+	c.noteSaver(t, r)
+	if t.End = r.End; t.Container == "" {
+		t.Last = r.ID
+	}
+	if present && t.startedAt != 0 {
+		c.placer.Ended(now, t.nodeIndex, t.shape, now.Sub(t.startedAt), r.End.Reason)
+	}
+	if r.End.Reason.Disrupted() {
+		t.Kills++
+		c.counts.Kills++
+		if present {
+			c.retryKilled(now, t)
+		} else {
+			c.note(t)
+		}
+		return
+	}
+	c.passRoomOn(t)
+	if t.mayRetry(r.End) {
+		t.Retries++
+		c.note(t)
+		if present {
+			c.requeue(t)
+		}
+		return
+	}
+	if !present && t.Container != "" {
+		c.strays[t.id] = &container.Record{ID: t.Container, Node: t.Node}
+	}
+	t.Last, t.Node = r.ID, r.Node
+	if r.End.OutputOnNode && (t.job.Listed || t.keepsOutput) {
+		c.collect(now, t)
+		return
+	}
+	c.finish(now, t, outcome(r.End))
+}
+
+// blameForSignals returns an end as it counts: as the task's own exit, once too many of its commands have died of a signal.
+func (t *task) blameForSignals(r *container.Record) *container.Record {
+	if r.End.Cause != container.CauseSignal {
+		return r
+	}
+	t.signalled = min(t.signalled+1, maxSignalled)
+	own := *r
+	own.End = retry.AfterSignals(r.End, int(t.signalled))
+	return &own
+}
+
+func outcome(end container.End) State {
+	switch {
+	case end.Reason == container.Exited && end.ExitCode == 0:
+		return Succeeded
+	case end.Reason == container.Stopped:
+		return Cancelled
+	}
+	return Failed
+}
+
+// runAgain puts back in line a task whose container is gone, unless the task was cancelled meanwhile.
+func (c *Core) runAgain(now mono.Time, t *task) {
+	if t.cancelling {
+		c.finish(now, t, Cancelled)
+		return
+	}
+	c.requeue(t)
+}
+
+// requeue puts a task that has no container any more at the front of its lane.
+func (c *Core) requeue(t *task) {
+	if t.tries != nil {
+		t.Container, t.Node, t.startedAt = "", "", 0
+	}
+	c.enqueue(t, c.placer.Return)
+}
+
+// taskOf returns the task of a container, with its tries, or nil if that is over.
+func (c *Core) taskOf(id container.ID) *task {
+	queue, number := TaskOf(id)
+	t := c.tasks[number]
+	if queue != c.queue || t == nil {
+		return nil
+	}
+	t.try()
+	return t
+}
+
+// sorted returns the tasks that pass a test, oldest first.
+func sorted(all map[TaskID]*task, keep func(*task) bool) []*task {
+	var tasks []*task
+	for t := range maps.Values(all) {
+		if keep(t) {
+			tasks = append(tasks, t)
+		}
+	}
+	slices.SortFunc(tasks, func(a, b *task) int { return cmp.Compare(a.id, b.id) })
+	return tasks
+}

@@ -1,0 +1,107 @@
+package queue
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/retry"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+const tooOld = "the nodes that it would fit, or their brokers, are older than this scheduler. They would ignore a part of its spec, so it waits for one that is upgraded"
+
+// Explain says why a task is queued. Both results are zero if it is not.
+func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
+	t := c.tasks[id]
+	switch {
+	case t == nil || !t.phase.queued():
+		return pb.WaitReason_WAIT_REASON_UNSPECIFIED, ""
+	case t.job.held && len(t.job.row.GetJob().GetAfter()) > 0:
+		others := strings.Trim(fmt.Sprint(t.job.row.GetJob().GetAfter()), "[]")
+		return pb.WaitReason_WAIT_REASON_AFTER_JOB, "its job starts once these have succeeded: " + others
+	case !c.inTouch(now):
+		return pb.WaitReason_WAIT_REASON_NO_SESSION, "the scheduler has no session with the brokers, or hears from none, so it can neither start the task nor tell whether it runs"
+	case c.fitsNowhere(now, t):
+		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, c.explainSmallPages(now, t)
+	case t.phase == backingOff && t.unheldAt != 0:
+		return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf("it needs at least %v in small pages, and other tasks hold the room on the nodes that can hold that", c.need(now, t))
+	case t.phase == backingOff && t.filledDisk():
+		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
+			"its last node had too little disk for it, so it waits another %v. The node said: %s", c.backoffs.until(t).Sub(now).Round(time.Second), t.End.Detail)
+	case t.phase == backingOff:
+		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
+			"several times in a row, a node killed it for memory within %v of its start, so it waits another %v. The last one said: %s",
+			retry.EarlyKill, c.backoffs.until(t).Sub(now).Round(time.Second), t.End.Detail)
+	}
+	return c.explainRoom(t)
+}
+
+func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
+	request, used, quota := t.shape.Request, c.placer.Used(t.shape.Team), quotaOf(c.Terms(t.job.teamName()))
+	var lent, most grant.Resources
+	var large, lagging, older, refusing int
+	for _, n := range c.session.Nodes() {
+		if n.Grant.Level < t.level {
+			older += oneIf(request.Fits(n.Grant.Target))
+			continue
+		}
+		if !t.constraint().Allows(n) {
+			refusing += oneIf(request.Fits(n.Grant.Target))
+			continue
+		}
+		lent, most = lent.Add(n.Grant.Target), most.Max(n.Grant.Target)
+		large += oneIf(request.Fits(n.Grant.Target))
+		lagging += oneIf(c.lagging[n.Grant.Node] && request.Fits(n.Free()))
+	}
+	switch {
+	case !quota.Admits(request):
+		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, fmt.Sprintf("it requests %v, and team %s's whole quota is %s", request, t.job.teamName(), quotaText(quota))
+	case large == 0 && older > 0:
+		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, tooOld
+	case large == 0 && refusing > 0:
+		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, fmt.Sprintf(
+			"the nodes that lend enough for it (%d) do not allow its image or user. It fails once no other has lent enough for %.0f minutes", refusing, retry.OtherNodesPatience.Minutes())
+	case lent.CPU == 0 || lent.Memory == 0:
+		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, "no node of the pool lends both CPU and memory now"
+	case large == 0:
+		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, fmt.Sprintf(
+			"it requests %v, and no node lends that much; the most on any is %v cores, and %v", request, most.CPU, most.Memory)
+	case !c.placer.Allows(t, t.shape) && t.phase != loading:
+		detail := fmt.Sprintf("team %s holds %v, and its quota is %s", t.job.teamName(), used, quotaText(quota))
+		if quota.Admits(used.Add(request)) {
+			detail += ". The rest is kept for a larger task that is first in its line"
+		}
+		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, detail
+	case !c.session.Admits(request):
+		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, "the pool's containers request all of the total that its policy allows"
+	case lagging > 0:
+		return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf(
+			"the nodes that have room for it (%d) get no task until the output of earlier ones has been copied from them, which lags", lagging)
+	}
+	return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf(
+		"other tasks hold the room on the nodes that lend enough for it (%d). The pool lends %v. Team %s holds %v, and has %d in line",
+		large, lent, t.job.teamName(), used, c.placer.InLine(t.shape.Team))
+}
+
+func quotaText(quota grant.Total) string {
+	switch {
+	case quota.CPU == 0:
+		return quota.Memory.String()
+	case quota.Memory == 0:
+		return quota.CPU.String() + " cores"
+	}
+	return grant.Resources(quota).String()
+}
+
+// until returns when a task's wait is over.
+func (b backoffs) until(t *task) (at mono.Time) {
+	for _, wait := range b {
+		if wait.task == t {
+			at = max(at, wait.until)
+		}
+	}
+	return at
+}

@@ -1,0 +1,263 @@
+package queue
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/placement"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+// job is a Job, as its unfinished tasks share it.
+type job struct {
+	Job
+	team    placement.Team
+	row     *pb.JobRow // Nil unless it is listed. Its counts of queued and running tasks, and its state, are not kept up.
+	running uint32
+	// held keeps its tasks out of the line. It is set while its row holds it, in memory or in the store. It says nothing
+	// of whether they have run: the job may be half cancelled, or its row from a backup.
+	held     bool
+	unsaved  bool      // It is in jobs.changed.
+	chore    *chore    // Nil unless it is in jobs.busy.
+	refusers *refusers // Nil unless it is listed, and a node has refused its image or user.
+}
+
+// jobs is the listed jobs that are not final.
+type jobs struct {
+	open       map[TaskID]*job
+	dependents map[TaskID][]*job // By the open job that they wait for. Some may be final.
+	verdicts   []verdict         // Oldest first.
+	changed    []*job
+	busy       []*job // Oldest first. Some may have no chore left.
+	missing    int    // The tasks that their chores are yet to add.
+}
+
+// partSize is never zero, which is how a task shows that it has no part.
+func partSize(part *container.Spec) grant.Bytes { return 1 + sizeOf(part) }
+
+func (c *Core) openJob(row *pb.JobRow) *job {
+	m := row.GetJob()
+	j := &job{row: row, team: c.teamNumber(m.GetTeam()), held: true}
+	j.Job = Job{ID: TaskID(m.GetId()), Owner: m.GetOwner(), Team: m.GetTeam(), Submitted: TimeOf(m.GetSubmittedAt()), Listed: true}
+	c.open[j.ID] = j
+	c.counts.SpecBytes += grant.Bytes(row.GetSpecBytes())
+	for _, other := range m.GetAfter() {
+		c.dependents[TaskID(other)] = append(c.dependents[TaskID(other)], j)
+	}
+	return j
+}
+
+func (c *Core) closeJob(j *job) {
+	delete(c.open, j.ID)
+	c.counts.SpecBytes -= grant.Bytes(j.row.GetSpecBytes())
+	c.decide(j.ID, j.row.GetJob().GetSucceeded() == j.row.GetJob().GetTasks())
+}
+
+// Job returns a listed job, or nil unless it is open.
+func (c *Core) Job(id TaskID) *pb.Job {
+	if j := c.open[id]; j != nil {
+		return j.view()
+	}
+	return nil
+}
+
+func (j *job) unfinished() uint32 {
+	m := j.row.GetJob()
+	return m.GetTasks() - m.GetSucceeded() - m.GetFailed() - m.GetCancelled()
+}
+
+func (j *job) view() *pb.Job {
+	m := proto.CloneOf(j.row.GetJob())
+	m.Running, m.Queued = j.running, j.unfinished()-j.running
+	switch over := j.unfinished() == 0; {
+	case over && m.GetFailed() > 0:
+		m.State = pb.JobState_JOB_STATE_FAILED
+	case over && m.GetCancelled() > 0:
+		m.State = pb.JobState_JOB_STATE_CANCELLED
+	case over:
+		m.State = pb.JobState_JOB_STATE_SUCCEEDED
+	case len(m.GetAfter()) > 0:
+		m.State = pb.JobState_JOB_STATE_WAITING
+	case m.GetStartedAt() == nil:
+		m.State = pb.JobState_JOB_STATE_QUEUED
+	default:
+		m.State = pb.JobState_JOB_STATE_RUNNING
+	}
+	return m
+}
+
+// JobIsFinal reports whether a job can never change.
+func JobIsFinal(m *pb.Job) bool { return m.GetState() >= pb.JobState_JOB_STATE_SUCCEEDED }
+
+// noteJob has a listed job's state stored, as it is at the next save.
+func (c *Core) noteJob(j *job) {
+	if !j.unsaved {
+		j.unsaved, c.changed, c.weight = true, append(c.changed, j), c.weight+j.weight()
+	}
+}
+
+func (c *Core) unsavedJobs() (rows []*pb.JobRow) {
+	for _, j := range c.changed {
+		row := StateOf(j.row)
+		row.Job, row.Spec = j.view(), j.row.GetSpec()
+		rows = append(rows, row)
+		j.unsaved, j.row.Spec = false, nil
+	}
+	c.changed = nil
+	return rows
+}
+
+// StateOf returns a row without its spec.
+func StateOf(row *pb.JobRow) *pb.JobRow {
+	return &pb.JobRow{Job: row.GetJob(), SpecBytes: row.GetSpecBytes(), Key: row.GetKey(), Missing: row.GetMissing(), Cancelling: row.GetCancelling()}
+}
+
+// jobStarted takes the news that one of a job's tasks has had a container.
+func (c *Core) jobStarted(now mono.Time, j *job) {
+	if j.row != nil && j.row.GetJob().GetStartedAt() == nil {
+		j.row.Job.StartedAt = timeTo(c.wall(now))
+		c.noteJob(j)
+	}
+}
+
+// tally counts a task of a listed job as final. The last one decides for the jobs that waited.
+func (c *Core) tally(now mono.Time, j *job, state State) {
+	m := j.row.GetJob()
+	switch state {
+	case Succeeded:
+		m.Succeeded++
+	case Failed:
+		m.Failed++
+	default:
+		m.Cancelled++
+	}
+	if c.noteJob(j); j.unfinished() > 0 {
+		return
+	}
+	m.FinishedAt, m.After = timeTo(c.wall(now)), nil
+	c.closeJob(j)
+}
+
+// holds reports whether a row lets none of its job's tasks start.
+func holds(row *pb.JobRow) bool {
+	return len(row.GetJob().GetAfter()) > 0 || row.GetMissing() > 0 || row.GetCancelling()
+}
+
+// mayStart reports whether a task belongs in line, if it is queued.
+func (t *task) mayStart() bool { return !t.cancelling && !t.job.held }
+
+// hold takes a job's tasks out of the line.
+func (c *Core) hold(j *job) {
+	if !j.held {
+		j.held = true
+		c.eachTaskOf(j, c.leaveLine)
+	}
+}
+
+// release puts a held job's queued tasks in line, unless a stored row holds it, or a newer one does.
+func (c *Core) release(stored *pb.JobRow) {
+	j := c.open[TaskID(stored.GetJob().GetId())]
+	if j == nil || !j.held || holds(stored) || holds(j.row) {
+		return
+	}
+	j.held = false
+	c.eachTaskOf(j, func(t *task) {
+		if t.phase == held {
+			c.enqueue(t, c.placer.Add)
+		}
+	})
+}
+
+func (c *Core) eachTaskOf(j *job, f func(*task)) {
+	for i := range j.row.GetJob().GetTasks() {
+		if t := c.tasks[j.ID+TaskID(i)]; t != nil {
+			f(t)
+		}
+	}
+}
+
+// ReplayJobs is [Core.Replay] for all the listed jobs of a change. It goes before that of the same change.
+func (c *Core) ReplayJobs(rows ...*pb.JobRow) {
+	var final []*job // They close last, since a later row may be of a new job that waits for one.
+	for _, stored := range rows {
+		row := StateOf(stored)
+		j := c.open[TaskID(row.GetJob().GetId())]
+		if j == nil {
+			j = c.openJob(row)
+		}
+		j.row = row
+		switch {
+		case JobIsFinal(row.GetJob()):
+			final = append(final, j)
+		case holds(row):
+			c.hold(j)
+		default:
+			c.release(row)
+		}
+	}
+	for _, j := range final {
+		c.closeJob(j)
+	}
+	c.nextToHear() // So that a standby keeps no verdict that its leader has passed on.
+}
+
+// mayRetry reports whether an end is a failed exit that the task's job forgives.
+func (t *task) mayRetry(end container.End) bool {
+	return end.Reason == container.Exited && end.ExitCode != 0 && t.Retries < t.job.row.GetJob().GetRetries() && !t.cancelling
+}
+
+// emptyStdin is stored, as the label of a part whose empty input replaces its job's. A spec can't tell empty from unset.
+const emptyStdin = "empty-stdin"
+
+func replacesStdin(part *container.Spec) bool {
+	_, empty := part.Labels[emptyStdin]
+	return empty || len(part.Stdin) > 0
+}
+
+// WithPart returns a job's spec with what one task adds.
+func WithPart(shared, part *container.Spec) *container.Spec {
+	spec := *shared
+	spec.Args, spec.Files = slices.Concat(shared.Args, part.Args), slices.Concat(shared.Files, part.Files)
+	if len(part.Env) > 0 {
+		spec.Env = withEnv(shared.Env, part.Env)
+	}
+	if replacesStdin(part) {
+		spec.Stdin = part.Stdin
+	}
+	return &spec
+}
+
+// withPlace returns env with the variables that tell a task where in its job it is.
+func withPlace(env map[string]string, job TaskID, index, count uint64) map[string]string {
+	return withEnv(env, map[string]string{
+		"SUBLET_JOB_ID":     strconv.FormatUint(uint64(job), 10),
+		"SUBLET_TASK_INDEX": strconv.FormatUint(index, 10),
+		"SUBLET_TASK_COUNT": strconv.FormatUint(count, 10),
+	})
+}
+
+func withEnv(env, more map[string]string) map[string]string {
+	all := make(map[string]string, len(env)+len(more))
+	maps.Copy(all, env)
+	maps.Copy(all, more)
+	return all
+}
+
+// indexMark stands for a task's index in the names of a job's outputs. No index is longer, so a spec can't outgrow its limits by it.
+const indexMark = "{index}"
+
+// OutputsOf returns a job's outputs as the task at some index has them.
+func OutputsOf(outputs []string, index uint64) []string {
+	own := slices.Clone(outputs)
+	for i, name := range own {
+		own[i] = strings.ReplaceAll(name, indexMark, strconv.FormatUint(index, 10))
+	}
+	return own
+}

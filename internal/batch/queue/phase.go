@@ -1,0 +1,94 @@
+package queue
+
+import (
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/placement"
+)
+
+// phase is a task's state as the Core has it. The usual way is from held to running in order, without backingOff, and then
+// through collecting if the output must be copied. A refusal, a kill, a retry and the end of a session lead back to ready.
+// A session's first news can lead straight to running, and an end or a cancellation to gone from anywhere.
+type phase uint8
+
+const (
+	gone       phase = iota // It is not in the Core: not yet, or no longer.
+	held                    // It may not start: it is not stored yet, its job waits or is being added, or it is being cancelled.
+	ready                   // It is in the placer's line. No task in another phase is.
+	backingOff              // It waits for a time in Core.backoffs.
+	loading                 // A node was chosen. That room is reserved for as long as its spec is being read.
+	starting                // The node was asked, and has not answered.
+	running                 // The node has admitted its container.
+	collecting              // That has ended, and its output is being copied into the queue.
+	phases
+)
+
+// state returns what users are shown.
+func (p phase) state() State {
+	switch p {
+	case starting:
+		return Starting
+	case running, collecting:
+		return Running
+	default:
+		return Queued
+	}
+}
+
+// queued reports whether a task has no container, as far as this session knows.
+func (p phase) queued() bool { return p >= held && p <= loading }
+
+// charged reports whether a task's request counts against its team.
+func (p phase) charged() bool { return p >= loading && p <= running }
+
+// setPhase moves a task, and keeps all that follows from its phase. Use [Core.enqueue] to make one ready.
+func (c *Core) setPhase(t *task, to phase) {
+	from := t.phase
+	switch from {
+	case ready:
+		c.placer.Remove(&t.ticket)
+	case collecting:
+		delete(c.collecting, t.id)
+	default:
+	}
+	t.job.running -= t.underway()
+	t.phase = to
+	t.job.running += t.underway()
+	c.inPhase[from]--
+	c.inPhase[to]++
+	if to == collecting {
+		c.collecting[t.id] = t
+	}
+	if to.charged() && !from.charged() {
+		c.placer.Use(t.shape.Team, t.shape.Request)
+	} else if from.charged() && !to.charged() {
+		c.placer.Use(t.shape.Team, grant.Resources{}.Sub(t.shape.Request))
+	}
+}
+
+// underway is 1 for a task that its job counts as running. One that is being cancelled may still run, and waits for no room.
+func (t *task) underway() uint32 {
+	return uint32(oneIf(t.phase >= starting || t.cancelling && t.phase != gone))
+}
+
+// enqueue makes a task ready, or else held. enter is the placer's method that gives it its place in line.
+func (c *Core) enqueue(t *task, enter func(*placement.Ticket, *task, placement.Shape)) {
+	if !t.mayStart() {
+		c.setPhase(t, held)
+		return
+	}
+	c.setPhase(t, ready)
+	enter(&t.ticket, t, t.shape)
+}
+
+// leaveLine makes a task held if it is ready or backing off. One that is loading finds out once its spec has come.
+func (c *Core) leaveLine(t *task) {
+	if t.phase == ready || t.phase == backingOff {
+		c.setPhase(t, held)
+	}
+}
+
+func (c *Core) markCancelling(t *task) {
+	t.job.running += 1 - t.underway()
+	t.cancelling, c.cancelling[t.id] = true, t
+	c.leaveLine(t)
+}

@@ -1,0 +1,50 @@
+package queue
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/placement"
+)
+
+func TestAWaitingTaskTakesAtMost128Bytes(t *testing.T) {
+	if size := unsafe.Sizeof(task{}); size > 128 {
+		t.Errorf("it takes %d", size)
+	}
+}
+
+// wantTrueCounts works out from the tasks all that setPhase keeps.
+func (w *world) wantTrueCounts() {
+	w.t.Helper()
+	var inPhase [phases]int
+	used, underway := map[placement.Team]grant.Resources{}, map[*job]uint32{}
+	for _, t := range w.tasks {
+		inPhase[t.phase]++
+		underway[t.job] += uint32(oneIf(t.view().State != Queued || t.cancelling))
+		picked := slices.ContainsFunc(w.picks, func(p pick) bool { return p.task == t })
+		hasContainer := t.tries != nil && t.Container != ""
+		if picked && t.phase.queued() || hasContainer {
+			used[t.shape.Team] = used[t.shape.Team].Add(t.shape.Request)
+		}
+		if hasContainer != (t.phase == starting || t.phase == running) || t.phase == loading && !picked || t.phase == ready && !t.mayStart() ||
+			(w.collecting[t.id] != nil) != (t.phase == collecting) {
+			w.t.Fatalf("in phase %d: %+v", t.phase, t.view())
+		}
+	}
+	if !slices.Equal(inPhase[held:], w.inPhase[held:]) || inPhase[gone] > 0 || inPhase[ready] != w.placer.Waiting() || inPhase[collecting] != len(w.collecting) {
+		w.t.Fatalf("the phases have %v tasks, and are counted as %v, with %d in line", inPhase, w.inPhase, w.placer.Waiting())
+	}
+	for team := range maps.Values(w.numbers) {
+		if w.placer.Used(team) != used[team] {
+			w.t.Fatalf("a team holds %v, and is charged %v", used[team], w.placer.Used(team))
+		}
+	}
+	for j, tasks := range underway {
+		if j.running != tasks {
+			w.t.Fatalf("a job has %d tasks under way, and counts %d", tasks, j.running)
+		}
+	}
+}

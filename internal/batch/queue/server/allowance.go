@@ -1,0 +1,73 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/internal/batch/upstream"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
+)
+
+const (
+	// smallBody bounds every request but a submission.
+	smallBody = 64 << 10
+	// maxReading bounds the bytes of the submissions that one role has under way.
+	maxReading = 256 << 20
+	// turnWait is how long a submission waits for its share of that.
+	turnWait = time.Second
+)
+
+// allowance is what the callers of one role may take. Each role has its own, so that dashboards can't crowd out work.
+type allowance struct {
+	rate         *rate.Limiter
+	calls, bytes *semaphore.Weighted // Under way.
+}
+
+func newAllowances() map[pki.Role]allowance {
+	allow := func(perSecond, calls int) allowance {
+		return allowance{rate.NewLimiter(rate.Limit(perSecond), 2*perSecond), semaphore.NewWeighted(int64(calls)), semaphore.NewWeighted(maxReading)}
+	}
+	return map[pki.Role]allowance{
+		pki.Scheduler: allow(20_000, 16_384), pki.Operator: allow(20_000, 16_384), pki.Submitter: allow(20_000, 16_384), pki.Viewer: allow(200, 256),
+	}
+}
+
+// serve refuses a call that is past the allowance before any of its body is read.
+func (a allowance) serve(next http.Handler, w http.ResponseWriter, r *http.Request) {
+	refuse := func(why string) {
+		_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeResourceExhausted, errors.New(why)))
+	}
+	if !a.rate.Allow() || !a.calls.TryAcquire(1) {
+		refuse("too many calls from this role")
+		return
+	}
+	defer a.calls.Release(1)
+	if r.URL.Path == upstream.InputPath {
+		next.ServeHTTP(w, r)
+		return
+	}
+	if r.URL.Path != schedulerv1connect.QueueServiceSubmitProcedure && r.URL.Path != schedulerv1connect.JobServiceSubmitJobProcedure {
+		http.MaxBytesHandler(next, smallBody).ServeHTTP(w, r)
+		return
+	}
+	size := min(r.ContentLength, apipb.MaxMessage)
+	if size < 0 { // gRPC does not say.
+		size = apipb.MaxMessage
+	}
+	waiting, cancel := context.WithTimeout(r.Context(), turnWait)
+	defer cancel()
+	if a.bytes.Acquire(waiting, size) != nil {
+		refuse("too many submissions are under way")
+		return
+	}
+	defer a.bytes.Release(size)
+	next.ServeHTTP(w, r)
+}

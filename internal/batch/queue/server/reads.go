@@ -1,0 +1,165 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/internal/batch/queue"
+	"sublet.example/sublet/internal/batch/queue/store"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/mono"
+)
+
+// Get returns a task.
+func (s *Scheduler) Get(ctx context.Context, who pki.Identity, id queue.TaskID) (queue.Task, error) {
+	t, err := s.leading()
+	if err != nil {
+		return queue.Task{}, err
+	}
+	tasks, err := t.stored(who, id)
+	if err == nil {
+		err = t.freshen(ctx, tasks, func(mono.Time) {})
+	}
+	return only(tasks, err)
+}
+
+// Cancel ends a task for good, stopping its container if it has one, and returns it. A final task stays as it is.
+func (s *Scheduler) Cancel(ctx context.Context, who pki.Identity, id queue.TaskID) (queue.Task, error) {
+	t, err := s.leading()
+	if err != nil {
+		return queue.Task{}, err
+	}
+	tasks, err := t.stored(who, id)
+	if err == nil {
+		err = t.freshen(ctx, tasks, func(now mono.Time) {
+			if len(tasks) > 0 {
+				t.core.Cancel(now, id)
+			}
+		})
+	}
+	return only(tasks, err)
+}
+
+// List returns up to limit tasks in order of id, starting at from, and where to go on, which is zero at the end.
+// It looks at a bounded number of tasks, so a page may be short, or empty, before the last.
+func (s *Scheduler) List(ctx context.Context, who pki.Identity, from queue.TaskID, limit int, f store.Filter) (tasks []queue.Task, next queue.TaskID, err error) {
+	t, err := s.leading()
+	if err != nil {
+		return nil, 0, err
+	}
+	if scope := scopeOf(who); scope != "" {
+		f.Owner = scope
+	}
+	err = s.replica.read(func(s *store.Store) (err error) {
+		tasks, next, err = s.List(from, limit, f)
+		return err
+	})
+	if err == nil {
+		err = t.freshen(ctx, tasks, func(mono.Time) {})
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return slices.DeleteFunc(tasks, func(task queue.Task) bool { return !f.Wants(task.State) }), next, nil
+}
+
+// stored returns a task as the store has it, or none if there is none that the caller may see.
+func (t *term) stored(who pki.Identity, id queue.TaskID) (tasks []queue.Task, err error) {
+	err = t.replica.read(func(s *store.Store) error {
+		task, err := s.Get(id)
+		if scope := scopeOf(who); err == nil && (scope == "" || scope == task.Job.Owner) {
+			tasks = append(tasks, task)
+		}
+		return err
+	})
+	if errors.Is(err, queue.ErrNotFound) {
+		return nil, nil
+	}
+	return tasks, err
+}
+
+func only(tasks []queue.Task, err error) (queue.Task, error) {
+	if err != nil || len(tasks) == 0 {
+		return queue.Task{}, cmp.Or(err, queue.ErrNotFound)
+	}
+	return tasks[0], nil
+}
+
+// freshen runs first on the Core, and then brings stored tasks up to what that knows. It returns once all of it is
+// stored, and so also vouches that this scheduler still led when the tasks were read.
+func (t *term) freshen(ctx context.Context, tasks []queue.Task, first func(mono.Time)) error {
+	var ended []*queue.Task
+	err := t.durably(ctx, func(now mono.Time) {
+		first(now)
+		for i := range tasks {
+			task := &tasks[i]
+			if live, ok := t.core.Get(task.ID); ok {
+				live.Key = task.Key
+				*task = live
+			} else if !task.State.Final() {
+				ended = append(ended, task)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return t.replica.read(func(s *store.Store) (err error) {
+		for i := 0; i < len(ended) && err == nil; i++ {
+			*ended[i], err = s.Get(ended[i].ID)
+		}
+		return err
+	})
+}
+
+// waiters are the calls that wait for one task to be final.
+type waiters struct {
+	count int
+	done  chan struct{}
+}
+
+// Wait returns a task as soon as it is final, or as it is at the timeout.
+func (s *Scheduler) Wait(ctx context.Context, who pki.Identity, id queue.TaskID, timeout time.Duration) (queue.Task, error) {
+	t, err := s.leading()
+	if err != nil {
+		return queue.Task{}, err
+	}
+	var w *waiters
+	err = t.use(func(mono.Time) error {
+		if task, ok := t.core.Get(id); ok && (scopeOf(who) == "" || scopeOf(who) == task.Job.Owner) {
+			if t.waiters[id] == nil {
+				t.waiters[id] = &waiters{done: make(chan struct{})}
+			}
+			w = t.waiters[id]
+			w.count++
+		}
+		return nil
+	})
+	if err != nil {
+		return queue.Task{}, err
+	}
+	if w != nil {
+		waiting, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		_ = t.await(waiting, w.done) // Get tells how things stand.
+		t.client.Do(func(mono.Time, *session.Core) {
+			if w.count--; w.count == 0 && t.waiters[id] == w {
+				delete(t.waiters, id)
+			}
+		})
+	}
+	return s.Get(ctx, who, id)
+}
+
+func (t *term) wakeWaiters(saved []queue.Task) {
+	for i := 0; i < len(saved) && len(t.waiters) > 0; i++ {
+		if w := t.waiters[saved[i].ID]; w != nil && saved[i].State.Final() {
+			close(w.done)
+			delete(t.waiters, saved[i].ID)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package server
+
+import (
+	"context"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/internal/batch/upstream"
+	"sublet.example/sublet/mono"
+)
+
+func (s *Scheduler) operators() upstream.Operators {
+	return upstream.Present(s, &s.options.Client, client.NewOperators)
+}
+
+// followRevoked runs until ctx ends. The client logs it when brokers can't be reached.
+func (s *Scheduler) followRevoked(ctx context.Context) {
+	save := func() {
+		if err := s.revoked.Save(); err != nil {
+			s.options.Logger.Warn("can't save the revoked certificates", "cause", err)
+		}
+	}
+	defer save()
+	upstream.FollowRevoked(ctx, s.revoked, s.operators(), func() {
+		s.heardAt.Store(int64(mono.Now()))
+		save()
+	})
+}

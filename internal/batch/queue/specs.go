@@ -1,0 +1,188 @@
+package queue
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// These bound the specs of new tasks that stay in memory, which spares a short queue every read. A large pool
+	// empties a longer queue as soon.
+	leastHeld, heldPerNode = 16 * grant.MiB, 3 << 10
+	// maxPicked bounds the specs that are being read.
+	maxPicked = 16 * grant.MiB
+)
+
+// specs is the few specs that a Core holds. The rest wait in the store. Placement needs only a task's shape, so it picks
+// a node first, and that room is reserved while the driver reads the spec. No disk is ever read under the session's lock.
+type specs struct {
+	held     map[TaskID]*container.Spec
+	heldSize grant.Bytes
+
+	picks      []pick
+	pickedSize grant.Bytes
+	picked     grant.Resources         // The sum of their requests.
+	reserved   map[int]grant.Resources // The sum of the picks, by node.
+	wanted     []Recipe
+}
+
+// pick is a task that has left the line for a node, and waits for its spec.
+type pick struct {
+	*task
+	node int
+}
+
+// Recipe says where a task's spec is stored.
+type Recipe struct {
+	Task    TaskID
+	Job     TaskID // Its listed job, which has the spec. Zero for any other task.
+	HasPart bool   // It adds something to its job's spec.
+}
+
+func (t *task) recipe() Recipe {
+	if !t.job.Listed {
+		return Recipe{Task: t.id}
+	}
+	return Recipe{Task: t.id, Job: t.job.ID, HasPart: t.specSize > 0}
+}
+
+// WantsSpecs reports whether [Core.Wanted] has any.
+func (c *Core) WantsSpecs() bool { return len(c.wanted) > 0 }
+
+// Wanted returns the specs that the driver should now read from the store, and give to [Core.Loaded].
+func (c *Core) Wanted() []Recipe {
+	wanted := c.wanted
+	c.wanted = nil
+	return wanted
+}
+
+// Loaded takes a spec that was wanted. It returns false if the spec is nil, and yet the task is unfinished.
+func (c *Core) Loaded(id TaskID, spec *container.Spec) bool {
+	t := c.tasks[id]
+	if t != nil && spec != nil && t.phase != collecting {
+		c.holdSpec(t, spec)
+	}
+	return t == nil || spec != nil
+}
+
+// specToRun returns a held spec as a node gets it. Whoever picks a checkpoint's key can read that checkpoint, and
+// whoever picks a team can read its files, so the submitter's are never used. The default team keeps the node's own user.
+func (c *Core) specToRun(t *task) *container.Spec {
+	spec := c.held[t.id]
+	priority := c.allowed(t.job.Owner, t.job.teamName(), spec.Priority)
+	team := t.job.teamName()
+	if team == DefaultTeam {
+		team = ""
+	}
+	if !resumes(spec) && !t.job.Listed && priority == spec.Priority && team == spec.Team {
+		return spec
+	}
+	own := *spec
+	own.Team = team
+	if own.Priority = priority; resumes(spec) {
+		own.CheckpointKey, own.CheckpointAfter = CheckpointKey(c.queue, t.id), t.saver()
+	}
+	if t.job.Listed {
+		own.Env = withPlace(spec.Env, t.job.ID, uint64(t.id-t.job.ID), uint64(t.job.row.GetJob().GetTasks()))
+		own.Outputs = OutputsOf(spec.Outputs, uint64(t.id-t.job.ID))
+	}
+	return &own
+}
+
+func resumes(spec *container.Spec) bool { return spec.Checkpoint != "" || spec.CheckpointKey != "" }
+
+// CheckpointKey returns the name of a task's checkpoint in the store.
+func CheckpointKey(queue string, id TaskID) string { return fmt.Sprintf("%s-%d", queue, id) }
+
+// withLongestKey returns a spec that is as large as specToRun can make it with a checkpoint's key.
+func withLongestKey(spec *container.Spec) *container.Spec {
+	if !resumes(spec) {
+		return spec
+	}
+	own, longest := *spec, CheckpointKey("anyqueue", math.MaxUint64)
+	own.CheckpointKey += longest[min(len(own.CheckpointKey), len(longest)):]
+	return &own
+}
+
+// HeldSpecs returns the size of the specs that are in memory.
+func (c *Core) HeldSpecs() grant.Bytes { return c.heldSize }
+
+func (c *Core) mayHold() grant.Bytes {
+	if c.session == nil {
+		return leastHeld
+	}
+	return leastHeld + heldPerNode*grant.Bytes(len(c.session.Nodes()))
+}
+
+func (s *specs) holdSpec(t *task, spec *container.Spec) {
+	if s.held[t.id] == nil {
+		s.held[t.id] = spec
+		s.heldSize += t.wholeSize()
+	}
+}
+
+func (s *specs) dropSpec(t *task) {
+	if s.held[t.id] != nil {
+		delete(s.held, t.id)
+		s.heldSize -= t.wholeSize()
+	}
+}
+
+func (s *specs) mayPick(window int) bool { return len(s.picks) < window && s.pickedSize < maxPicked }
+
+func (s *specs) pick(t *task, node int) {
+	s.picks, s.wanted = append(s.picks, pick{t, node}), append(s.wanted, t.recipe())
+	s.pickedSize, s.picked = s.pickedSize+t.wholeSize(), s.picked.Add(t.shape.Request)
+	s.reserved[node] = s.reserved[node].Add(t.shape.Request)
+}
+
+// startPicks starts the picks whose specs have come. One whose room has gone meanwhile goes back in line.
+func (c *Core) startPicks(now mono.Time) {
+	waiting := c.picks[:0]
+	var back []pick
+	for _, p := range c.picks {
+		if p.phase == loading && c.held[p.id] == nil {
+			waiting = append(waiting, p)
+			continue
+		}
+		c.pickedSize, c.picked = c.pickedSize-p.wholeSize(), c.picked.Sub(p.shape.Request)
+		if c.reserved[p.node] = c.reserved[p.node].Sub(p.shape.Request); c.reserved[p.node].IsZero() {
+			delete(c.reserved, p.node)
+		}
+		node := c.session.Nodes()[p.node]
+		switch {
+		case p.phase != loading: // It was cancelled, or an earlier container's end has come.
+		case c.divertIfTooOld(p.task, node):
+		case !c.paused && p.mayStart() && c.session.Window() > 0 && p.shape.Request.Fits(node.Free()) && c.session.Admits(p.shape.Request):
+			c.start(now, p.task, node)
+			continue
+		default:
+			back = append(back, p)
+		}
+		c.Changed(now, node)
+	}
+	clear(c.picks[len(waiting):])
+	c.picks = waiting
+	c.putBackAll(back)
+}
+
+// putBackAll begins with the last, since each goes to the front of its lane.
+func (c *Core) putBackAll(picks []pick) {
+	for _, p := range slices.Backward(picks) {
+		if p.phase == loading {
+			c.enqueue(p.task, c.placer.PutBack)
+		}
+	}
+}
+
+// dropPicks is for the end of a session. The next gives every node's room afresh.
+func (c *Core) dropPicks() {
+	c.putBackAll(c.picks)
+	c.picks, c.pickedSize, c.picked, c.wanted = nil, 0, grant.Resources{}, nil
+	clear(c.reserved)
+}

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/queue"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+// entrySize keeps entries small, because the log caches and retains a number of them, whatever their size.
+const entrySize = 128 * grant.KiB
+
+// Split cuts specs or pieces of output into runs that each fill about one entry.
+func Split[T any](all []T, sizeOf func(T) grant.Bytes) (runs [][]T) {
+	var size grant.Bytes
+	from := 0
+	for i := range all {
+		if size += sizeOf(all[i]); size >= entrySize || i == len(all)-1 {
+			runs, from, size = append(runs, all[from:i+1]), i+1, 0
+		}
+	}
+	return runs
+}
+
+// EncodeAdditions encodes an environment once for a run of tasks that share it, since maps take most of the time. Two
+// messages in a row are read as one.
+func EncodeAdditions(added []queue.Added) ([]*pb.Addition, error) {
+	all := make([]*pb.Addition, len(added))
+	var env map[string]string
+	var encodedEnv []byte
+	for i := range added {
+		spec, err := *added[i].Spec, error(nil)
+		if !maps.Equal(spec.Env, env) {
+			env = spec.Env
+			encodedEnv, err = queue.EncodeSpec(&container.Spec{Env: env})
+		}
+		spec.Env = nil
+		rest, bad := queue.EncodeSpec(&spec)
+		if err := errors.Join(err, bad); err != nil {
+			return nil, err
+		}
+		all[i] = &pb.Addition{Id: uint64(added[i].ID), Spec: slices.Concat(rest, encodedEnv)}
+	}
+	return all, nil
+}
+
+// maxEntry bounds an entry that is written, before compression. It is many times a full change. Reading has no
+// such bound, since an entry is read only once it is committed, and release 0.2.0 could commit several GiB in one.
+const maxEntry = grant.GiB
+
+// These fail only on bad options.
+var (
+	compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2),
+		zstd.WithWindowSize(1<<20))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+)
+
+// scratch holds buffers for entries before compression, which would be a third of a busy scheduler's garbage.
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// Pack encodes and compresses an entry.
+func Pack(m proto.Message) (_ []byte, err error) {
+	if size := grant.Bytes(proto.Size(m)); size > maxEntry {
+		return nil, fmt.Errorf("an entry of %v is past the limit of %v", size, maxEntry)
+	}
+	plain := scratch.Get().(*[]byte)
+	defer scratch.Put(plain)
+	*plain, err = proto.MarshalOptions{}.MarshalAppend((*plain)[:0], m)
+	return compressor.EncodeAll(*plain, make([]byte, 0, len(*plain)/8)), err
+}
+
+// Unpack undoes [Pack].
+func Unpack(data []byte, m proto.Message) (err error) {
+	plain := scratch.Get().(*[]byte)
+	defer scratch.Put(plain)
+	if *plain, err = decompressor.DecodeAll(data, (*plain)[:0]); err != nil {
+		return err
+	}
+	return proto.Unmarshal(*plain, m)
+}

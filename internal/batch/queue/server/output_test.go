@@ -36,18 +36,12 @@ type nodeOutput struct {
 	outputs map[container.Output][]byte
 	gone    atomic.Bool
 	cut     bool // No read ends well.
-	// If awayEvery is set, one in so many reads fails.
-	awayEvery int32
-	reads     atomic.Int32
 }
 
 const droppedBytes = 1000 // Of standard error.
 
 func (n *nodeOutput) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
 	data, written := n.outputs[container.Output{Stderr: r.GetStderr(), File: r.GetFile()}]
-	if n.awayEvery > 0 && n.reads.Add(1)%n.awayEvery == 0 {
-		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the node is away"))
-	}
 	if n.gone.Load() {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("the node no longer has it"))
 	} else if !written {
@@ -175,24 +169,6 @@ func TestAJobsOutputsAreCopiedByEachTasksIndex(t *testing.T) {
 	id := queue.TaskID(must(s.SubmitJob(t.Context(), anyone, request)).GetId())
 	s.exit(id)
 	must(s.Wait(t.Context(), anyone, id, time.Minute))
-	node.gone.Store(true)
-	wantOutput(t, ca, s, node.outputs)
-}
-
-func TestACopyGoesOnWhereItStopped(t *testing.T) {
-	data := make([]byte, 600_000)
-	for i := range data {
-		data[i] = byte(i % 251)
-	}
-	node := &nodeOutput{outputs: map[container.Output][]byte{{}: data, {File: "f"}: data[7:]}, awayEvery: 10}
-	ca, spec := pkitest.New(t), queuetest.JobSpec()(0)
-	s := alone(t, ca, t.TempDir(), false, node.serve)
-	spec.Outputs = []string{"f"}
-	id := s.add("", spec)
-	s.exit(id)
-	if task := must(s.Wait(t.Context(), anyone, id, 30*time.Second)); task.State != queue.Succeeded {
-		t.Fatalf("%+v", task)
-	}
 	node.gone.Store(true)
 	wantOutput(t, ca, s, node.outputs)
 }

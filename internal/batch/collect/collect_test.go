@@ -1,0 +1,175 @@
+package collect
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/queue"
+	"sublet.example/sublet/internal/batch/queue/queuetest"
+	"sublet.example/sublet/internal/batch/queue/store"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	v1 "sublet.example/sublet/proto/sublet/v1"
+	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
+)
+
+// leader is a real Core and store, in virtual time. Its session is always in touch with the ledger.
+type leader struct {
+	t     *testing.T
+	began time.Time
+	store *store.Store
+
+	mu   sync.Mutex
+	core *queue.Core
+	link *session.Core
+
+	session.Net
+	opening, line, follow session.Tag
+}
+
+func newLeader(t *testing.T) *leader {
+	s, err := store.Open(nil, t.TempDir(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.Close() })
+	l := &leader{t: t, began: time.Now(), store: s, core: queue.NewCore("q", nil)}
+	l.link = session.New(session.Config{Pool: "p", Seeds: []string{"a"}}, l, l.core)
+	l.core.Attach(l.link)
+	l.link.Step(l.now())
+	l.link.Opened(l.now(), l.opening, &api.Opened{Session: api.Session{Cluster: 1, Pool: "p", Number: 1}, Brokers: []api.Broker{{Address: "a"}}})
+	l.link.Step(l.now())
+	return l
+}
+
+func (l *leader) Open(tag session.Tag, _ string, _ api.Open)       { l.opening = tag }
+func (l *leader) Connect(tag session.Tag, _ string, _ api.Session) { l.line = tag }
+func (l *leader) Follow(tag session.Tag, _ string, _ grant.Cursor) { l.follow = tag }
+func (l *leader) Heartbeat(string, api.Heartbeat)                  {}
+
+func (l *leader) now() mono.Time { return mono.Time(time.Hour + time.Since(l.began)) }
+
+func (l *leader) WithCore(f func(mono.Time, *queue.Core)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.link.Feed(l.now(), l.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(l.now())}})
+	l.link.Ends(l.now(), l.follow, &api.Ends{Cursor: grant.Cursor{Cluster: 1}})
+	l.link.Step(l.now())
+	f(l.now(), l.core)
+}
+
+func (l *leader) Save(_ context.Context, f func(*queue.Core)) (err error) {
+	l.WithCore(func(now mono.Time, core *queue.Core) {
+		f(core)
+		changes := core.Unsaved(queue.Changes{})
+		added, badSpec := store.EncodeAdditions(changes.Added)
+		change, badRow := queue.EncodeChange(changes, 0)
+		_, err = l.store.Apply(&pb.Entry{Added: added, Pieces: changes.Pieces, Change: change})
+		err = errors.Join(badSpec, badRow, err)
+		core.Saved(now, changes)
+	})
+	return err
+}
+
+func (l *leader) Read(f func(*store.Store) error) error { return f(l.store) }
+
+func (l *leader) save(f func(*queue.Core)) {
+	if err := l.Save(l.t.Context(), f); err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+// slowNode gives each of a container's outputs the same bytes, 50,001 a second, except while it is away.
+type slowNode struct {
+	subletv1connect.SchedulerServiceClient
+	data  []byte
+	began time.Time
+	away  [][2]time.Duration
+	given atomic.Int64
+}
+
+func (n *slowNode) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
+	time.Sleep(time.Second)
+	for _, span := range n.away {
+		if at := time.Since(n.began); at >= span[0] && at < span[1] {
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New("the node is away"))
+		}
+	}
+	from, to := r.GetOffset(), min(r.GetOffset()+50_001, int64(len(n.data)))
+	n.given.Add(to - from)
+	return &v1.ReadLogsResponse{Data: n.data[from:to], Offset: from, NextOffset: to, Done: to == int64(len(n.data))}, nil
+}
+
+// collectFrom has a task with one named file exit on a node, and returns the task once that has had ten minutes.
+func collectFrom(t *testing.T, node *slowNode) (*leader, queue.Task) {
+	l, spec := newLeader(t), queuetest.JobSpec()(0)
+	spec.Outputs, node.began = []string{"f"}, time.Now()
+	var id queue.TaskID
+	l.save(func(core *queue.Core) { id = core.Submit(l.now(), "", queue.Submission{Spec: spec}) })
+	l.save(func(core *queue.Core) {
+		name := container.ID(queue.AppendContainerID(nil, core.Name(), id, "1", 1))
+		core.Ended(l.now(), &container.Record{ID: name, State: container.Ended, End: container.End{Reason: container.Exited, OutputOnNode: true}})
+	})
+	c := New(Options{
+		Queue: l,
+		Brokers: func() *client.Brokers {
+			return &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{node}}
+		},
+		DiskSpace: func() (free, size grant.Bytes, _ error) { return 100 * grant.GiB, 100 * grant.GiB, nil },
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	c.Run(ctx)
+	if len(c.transfers) > 0 || c.copying[queue.DefaultTeam] != 0 {
+		t.Errorf("it still holds %d transfers, and counts %v", len(c.transfers), c.copying)
+	}
+	l.save(func(*queue.Core) {})
+	task, err := l.store.Get(id)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l, task
+}
+
+func TestACopyGoesOnWhereItStoppedThroughOutagesOfUnderAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const s = time.Second
+		node := &slowNode{data: make([]byte, 600_000), away: [][2]time.Duration{{8 * s, 58 * s}, {68 * s, 118 * s}, {121 * s, 171 * s}}}
+		for i := range node.data {
+			node.data[i] = byte(i % 251)
+		}
+		l, task := collectFrom(t, node)
+		if task.State != queue.Succeeded || node.given.Load() != 2*int64(len(node.data)) {
+			t.Fatalf("after %d bytes it is %+v", node.given.Load(), task)
+		}
+		for _, file := range []string{"", "f"} {
+			got, err := l.store.ReadOutput(task.ID, &v1.ReadLogsRequest{Id: string(task.Last), File: file})
+			if err != nil || !got.GetDone() || !bytes.Equal(got.GetData(), node.data) {
+				t.Errorf("output %q has %d bytes: %v", file, len(got.GetData()), err)
+			}
+		}
+	})
+}
+
+func TestATaskRunsAgainIfItsCopyStopsForOverAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &slowNode{data: make([]byte, 600_000), away: [][2]time.Duration{{8 * time.Second, 75 * time.Second}}}
+		if _, task := collectFrom(t, node); task.State != queue.Queued || task.Kills != 1 {
+			t.Errorf("it is %+v", task)
+		}
+	})
+}

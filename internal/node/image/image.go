@@ -24,7 +24,6 @@ import (
 	"github.com/containerd/log"
 	"github.com/distribution/reference"
 	"github.com/moby/sys/signal"
-	"github.com/opencontainers/image-spec/identity"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/cgroup"
@@ -58,7 +57,6 @@ type Store struct {
 	// want one image then fetch it once.
 	pulling chan struct{}
 	logins  logins
-	layers  sync.Map      // From a folder to its *layer.
 	group   *cgroup.Group // Of downloads. Nil leaves them in the caller's.
 	confine func(cgroup.Group) error
 
@@ -90,11 +88,13 @@ func (s *Store) Allow(name string) error {
 	if len(s.allowed) == 0 {
 		return nil
 	}
-	if ref, err := reference.ParseDockerRef(name); err == nil {
-		for _, pattern := range s.allowed {
-			if ok, _ := path.Match(pattern, ref.String()); ok || strings.HasSuffix(pattern, "/") && strings.HasPrefix(ref.String(), pattern) {
-				return nil
-			}
+	ref, err := reference.ParseDockerRef(name)
+	if err != nil { // It may hold a password.
+		return errors.New("an image whose name is not valid")
+	}
+	for _, pattern := range s.allowed {
+		if ok, _ := path.Match(pattern, ref.String()); ok || strings.HasSuffix(pattern, "/") && strings.HasPrefix(ref.String(), pattern) {
+			return nil
 		}
 	}
 	return fmt.Errorf("the image %q", name)
@@ -130,9 +130,17 @@ func (s *Store) Version(ctx context.Context) (string, error) {
 // but a private one is given only to a login that its registry accepts.
 func (s *Store) Prepare(ctx context.Context, id container.ID, spec *container.Spec) (*runner.Image, error) {
 	ref, err := reference.ParseDockerRef(spec.Image)
-	if err != nil {
-		return nil, err
+	if err != nil { // That error quotes parts of the name.
+		return nil, errors.New("the image's name is not valid, and must hold no login")
 	}
+	image, err := s.prepare(ctx, id, ref, spec)
+	if err != nil {
+		return nil, fmt.Errorf("%w (image %s)", err, ref)
+	}
+	return image, nil
+}
+
+func (s *Store) prepare(ctx context.Context, id container.ID, ref reference.Named, spec *container.Spec) (*runner.Image, error) {
 	c, err := s.connect()
 	if err != nil {
 		return nil, runner.NodeFault(err)
@@ -190,14 +198,11 @@ func (s *Store) view(ctx context.Context, c *client.Client, key string, ref refe
 	} else if err != nil {
 		return nil, err
 	}
-	mounts, err := c.SnapshotService(snapshotter).View(ctx, key, identity.ChainID(spec.RootFS.DiffIDs).String())
+	mounts, err := c.SnapshotService(snapshotter).View(ctx, key, topSnapshot(spec.RootFS.DiffIDs))
 	if err != nil {
 		return nil, viewError(err)
 	}
-	layers, err := layersOf(mounts)
-	if err == nil {
-		err = runner.NodeFault(s.settle(ctx, c, key, layers, identity.ChainIDs(slices.Clone(spec.RootFS.DiffIDs))))
-	}
+	layers, err := foldersOf(mounts, "lowerdir")
 	cfg := spec.Config
 	stop, _ := signal.ParseSignal(cfg.StopSignal) // Most images have none.
 	return &runner.Image{Layers: layers, Entrypoint: cfg.Entrypoint, Cmd: cfg.Cmd, Env: cfg.Env, Dir: cfg.WorkingDir, StopSignal: max(0, stop)}, err
@@ -207,7 +212,7 @@ func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named
 	s.touch(ref.String())
 	if img, err := s.current(ctx, c, ref, login); err != nil {
 		return nil, err
-	} else if img != nil && isUnpacked(ctx, img) {
+	} else if img != nil && isUnpacked(ctx, c, img) {
 		return img, nil
 	}
 	select {
@@ -227,7 +232,7 @@ func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named
 	if err != nil {
 		return nil, err
 	}
-	return img, unpack(ctx, c, img)
+	return img, s.unpack(ctx, c, img)
 }
 
 func (s *Store) pull(ctx context.Context, c *client.Client, ref reference.Named, login *container.Login) (client.Image, error) {
@@ -294,14 +299,14 @@ func (s *Store) prune(ctx context.Context, c *client.Client, keep int) {
 	}
 }
 
-// layersOf reads the folders out of a read-only view, which is a bind mount if the image has one layer.
-func layersOf(mounts []mount.Mount) ([]string, error) {
+// foldersOf returns the folders in one option of a snapshot's overlay. A snapshot that has only one folder is a bind mount.
+func foldersOf(mounts []mount.Mount, name string) ([]string, error) {
 	for _, m := range mounts {
 		if m.Type == "bind" {
 			return []string{m.Source}, nil
 		}
 		for _, option := range m.Options {
-			if dirs, ok := strings.CutPrefix(option, "lowerdir="); ok {
+			if dirs, ok := strings.CutPrefix(option, name+"="); ok {
 				return strings.Split(dirs, ":"), nil
 			}
 		}

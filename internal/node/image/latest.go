@@ -40,7 +40,7 @@ const answerWithin = 5 * time.Second
 // fetchOrKeep is fetch, but makes do with the node's own build where the registry gives no newer one.
 func (s *Store) fetchOrKeep(ctx context.Context, c *client.Client, ref reference.Named, login *container.Login) (client.Image, error) {
 	own, err := c.GetImage(ctx, ref.String())
-	if err != nil || !isUnpacked(ctx, own) {
+	if err != nil || !isUnpacked(ctx, c, own) {
 		return s.fetch(ctx, c, ref, login)
 	}
 	s.touch(ref.String())
@@ -48,19 +48,14 @@ func (s *Store) fetchOrKeep(ctx context.Context, c *client.Client, ref reference
 	defer cancel()
 	if img, err := s.current(asking, c, ref, login); err != nil {
 		return own, nil
-	} else if img != nil && isUnpacked(ctx, img) {
+	} else if img != nil && isUnpacked(ctx, c, img) {
 		return img, nil
 	}
 	img, err := s.fetch(ctx, c, ref, login)
 	if err != nil {
-		if own, gone := c.GetImage(ctx, ref.String()); gone == nil && isUnpacked(ctx, own) {
+		if own, gone := c.GetImage(ctx, ref.String()); gone == nil && isUnpacked(ctx, c, own) {
 			return own, nil
 		}
 	}
 	return img, err
-}
-
-func isUnpacked(ctx context.Context, img client.Image) bool {
-	ready, _ := img.IsUnpacked(ctx, snapshotter) // Unpacking it again then gives the error.
-	return ready
 }

@@ -50,3 +50,15 @@ func TestAFailedPullShowsNeitherALoginNorASignedLink(t *testing.T) {
 		}
 	}
 }
+
+func TestAPasswordInAnImagesNameIsInNoError(t *testing.T) {
+	s, _ := New("no-socket", []string{"registry.example/team/"})
+	for _, name := range []string{"ci:Dummy-Pa55@registry.example/app:1", "ci:ab/Dummy-Pa55@registry.example/app"} {
+		_, unprepared := s.Prepare(t.Context(), "c", &container.Spec{Image: name})
+		for _, err := range []error{s.Allow(name), unprepared} {
+			if err == nil || strings.Contains(err.Error(), "Pa55") {
+				t.Errorf("%s gives %v", name, err)
+			}
+		}
+	}
+}

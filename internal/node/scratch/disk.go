@@ -152,7 +152,7 @@ func (d *Disk) Check(id container.ID, space Space, exited bool) error {
 
 // Vouch looks for failed writes, makes a stamp, and notes any fault. It fails only if that could not be noted.
 func (d *Disk) Vouch() error {
-	_, unnoted := d.writes.look(d.dir, d.faults)
+	_, unnoted := d.writes.look(d.dir, d.faults.note)
 	return errors.Join(unnoted, d.stamp(mono.Now))
 }
 

@@ -37,7 +37,7 @@ type writeWatch struct {
 
 // look notes a fault if a write has failed since the last look, and returns how many this watch has found. It fails only if
 // that could not be noted.
-func (w *writeWatch) look(dir string, faults faultLog) (failures int, _ error) {
+func (w *writeWatch) look(dir string, note func(error) error) (failures int, _ error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.overlay == nil || w.overlay.Sync() == nil {
@@ -46,7 +46,7 @@ func (w *writeWatch) look(dir string, faults faultLog) (failures int, _ error) {
 		}
 	}
 	w.failures++
-	if err := faults.note(ErrWriteFailed); err != nil {
+	if err := note(ErrWriteFailed); err != nil {
 		return w.failures, err
 	}
 	w.closeLocked()
@@ -149,13 +149,27 @@ func (w *writeWatch) inherit(fd int, dir string) {
 	}
 }
 
-// WhileWritesHold returns a check that fails if the disk has failed a write since this call.
-func (d *Disk) WhileWritesHold() func() error {
-	before, _ := d.writes.look(d.dir, d.faults) // The count is right either way.
+// since returns a check that fails if the disk has failed a write since this call.
+func (w *writeWatch) since(dir string, note func(error) error) func() error {
+	before, _ := w.look(dir, note) // The count is right either way.
 	return func() error {
-		if now, _ := d.writes.look(d.dir, d.faults); now != before {
+		if now, _ := w.look(dir, note); now != before {
 			return ErrWriteFailed
 		}
 		return nil
+	}
+}
+
+// WhileWritesHold returns a check that fails if the disk has failed a write since this call.
+func (d *Disk) WhileWritesHold() func() error { return d.writes.since(d.dir, d.faults.note) }
+
+// WatchWrites does the same for the file system of any folder in which it may make one. Call the check exactly once. A sync of each
+// file can't stand in for it, since the kernel forgets a file's error along with its inode when memory is short.
+func WatchWrites(dir string) (check func() error) {
+	w := new(writeWatch)
+	held := w.since(dir, func(error) error { return nil })
+	return func() error {
+		defer w.close()
+		return held()
 	}
 }

@@ -14,11 +14,13 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/containerd/containerd/v2/client"
+	"github.com/containerd/containerd/v2/core/leases"
+	"github.com/distribution/reference"
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
@@ -111,9 +113,6 @@ func afterAFailedWrite(t *testing.T, hear func(kill func())) error {
 		t.Fatal("no write has failed")
 	}
 	image, err := r.agent().Prepare(t.Context(), "next", spec)
-	if errors.Is(err, errMarked) {
-		image, err = r.agent().Prepare(t.Context(), "again", spec)
-	}
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -123,30 +122,43 @@ func afterAFailedWrite(t *testing.T, hear func(kill func())) error {
 	return nil
 }
 
-func TestTheNextAgentKnowsOfASpoiledLayerThatWasNotRemoved(t *testing.T) {
-	if err := afterAFailedWrite(t, func(kill func()) { kill() }); err != nil {
-		t.Error(err)
+func TestNoAgentUsesALayerWhoseWriteFailed(t *testing.T) {
+	for name, hear := range map[string]func(kill func()){
+		"its start is killed":        func(kill func()) { kill() },
+		"its agent dies as it hears": func(func()) { runtime.Goexit() },
+	} {
+		if err := afterAFailedWrite(t, hear); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
 
-func TestTheNextAgentKnowsOfASpoiledLayerThatWasNotMarked(t *testing.T) {
-	knownbug.Shows(t, "spoiled-layer-unmarked", `^it starts on "(\\x00)+"$`, afterAFailedWrite(t, func(func()) { runtime.Goexit() }))
-}
-
-// containerd uses its folders' names again after its root is wiped.
-func TestANewLayerInAnOldFolderIsCheckedToo(t *testing.T) {
+// 0.3.0 left such layers, with a label if it had heard of the failure, and so may `ctr import`.
+func TestALayerThatContainerdUnpackedByItselfIsNotTrustedOrKept(t *testing.T) {
 	r := newRig(t)
-	agent, spec := r.agent(), &container.Spec{Image: r.name, Login: good}
+	address, _ := linuxtest.Registry(t, oci.ImageConfig{}, linuxtest.Layer(t, linuxtest.Entry{Name: "file", Content: "right", Mode: 0o644}))
+	agent, spec := r.agent(), &container.Spec{Image: address + "/job:1", Login: good}
+	ref, _ := reference.ParseDockerRef(spec.Image)
+	c, _ := agent.connect()
+	img, err := c.Pull(t.Context(), spec.Image, client.WithPullUnpack, client.WithPullSnapshotter(snapshotter), client.WithResolver(resolver(t.Context(), ref, good)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	spoiled, _ := filepath.Glob(filepath.Join(filepath.Dir(r.socket), "root/*overlayfs/snapshots/*/fs/file"))
+	if len(spoiled) != 1 || os.WriteFile(spoiled[0], make([]byte, len("right")), 0) != nil {
+		t.Fatal("containerd has unpacked", spoiled)
+	}
 	image, err := agent.Prepare(t.Context(), "first", spec)
 	if err != nil {
 		t.Fatal(err)
 	}
-	dir := image.Layers[0]
-	if err := cmp.Or(os.Rename(dir, dir+".old"), os.CopyFS(dir, os.DirFS(dir+".old"))); err != nil {
+	if err := c.LeasesService().Delete(t.Context(), leases.Lease{ID: leaseID("first")}, leases.SynchronousDelete); err != nil {
 		t.Fatal(err)
 	}
-	agent.awaitWrites = func(int) error { return unix.EIO }
-	if _, err := agent.Prepare(t.Context(), "second", spec); !errors.Is(err, unix.EIO) {
-		t.Error("the start after a failed write:", err)
+	if got, err := os.ReadFile(filepath.Join(image.Layers[0], "file")); string(got) != "right" {
+		t.Errorf("after a collection, the image holds %q: %v", got, err)
+	}
+	if kept, err := img.IsUnpacked(t.Context(), snapshotter); kept || err != nil {
+		t.Error("the other copy still takes room", err)
 	}
 }

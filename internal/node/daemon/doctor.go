@@ -216,6 +216,7 @@ func (d *doctor) checkDisk(dir, fix string) {
 
 func (d *doctor) checkFolders() {
 	d.checkDisk(d.StateDir, "free some, or move --state-dir")
+	d.checkScratchDisk()
 	if dir := d.imageDir(); dir != "" {
 		d.checkDisk(dir, "free some, or set --image-dir to containerd's root")
 	}

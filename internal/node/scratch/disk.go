@@ -68,6 +68,8 @@ type Disk struct {
 	starting sync.Mutex // Of a stamper.
 	watched  *os.File   // See watchedFIFO.
 
+	lastProject atomic.Uint32
+
 	step offload.Call[error] // Only Step touches it.
 	late atomic.Int64        // How long that call has been under way.
 }
@@ -118,6 +120,7 @@ func (d *Disk) Make(id container.ID) (Space, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return Space{}, err
 	}
+	_ = d.assignProject(dir) // Without one, its files are counted one by one.
 	if err := d.Vouch(); err != nil {
 		return Space{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,10 +23,7 @@ const (
 	countEvery = time.Minute
 	// countShare keeps counting to one part in so many of the time.
 	countShare = 20
-	// A container with no more scratch space, or files, than these is never named for a short disk.
-	trifleSize  = grant.MiB
-	trifleFiles = 100
-	blockSize   = 512 // The unit of a file's count of blocks.
+	blockSize  = 512 // The unit of a file's count of blocks.
 )
 
 // Room is an amount of a file system: what is left of it, or what a container holds.
@@ -55,6 +53,31 @@ type Guard struct {
 	fullest   Room // The most that any container held then.
 	countedAt time.Time
 	restUntil time.Time
+
+	counts atomic.Pointer[[2]count] // The last, and the last that had settled by then.
+
+	// Only Evict touches these.
+	lastFree Room
+	eviction *eviction // Nil while the disk is not short.
+}
+
+// count is what each container held at one time.
+type count struct {
+	at   time.Time
+	free Room
+	held map[container.ID]Room
+}
+
+// settledCount returns a count from before the present shortage, by which to tell who has grown.
+func (g *Guard) settledCount() count {
+	switch counts := g.counts.Load(); {
+	case counts == nil:
+		return count{}
+	case time.Since(counts[0].at) >= settleTime:
+		return counts[0]
+	default:
+		return counts[1]
+	}
 }
 
 // Check kills the containers that hold more scratch space than they may, or have lost it. It can be slow. Call it about once
@@ -62,9 +85,12 @@ type Guard struct {
 func (g *Guard) Check(free Room, users []User) {
 	if began := time.Now(); g.due(free, began) {
 		g.roomiest, g.fullest, g.countedAt = free, Room{}, began
+		now := count{free: free, held: map[container.ID]Room{}}
 		for _, u := range users {
-			g.count(u)
+			now.held[u.ID] = g.count(u)
 		}
+		now.at = time.Now()
+		g.counts.Store(&[2]count{now, g.settledCount()})
 		g.restUntil = began.Add(countShare * time.Since(began))
 	}
 	last, err := g.Disk.faults.last() // After the count, so that one which filled the disk itself ends by that name.
@@ -84,7 +110,7 @@ func (g *Guard) due(free Room, now time.Time) bool {
 	return !now.Before(g.restUntil) && (suspect || now.Sub(g.countedAt) >= countEvery)
 }
 
-func (g *Guard) count(u User) {
+func (g *Guard) count(u User) Room {
 	held, err := measureTree(g.Disk.Path(u.ID), u.Unnamed(), g.Bound)
 	if err != nil {
 		u.Kill(container.End{Reason: container.OverDisk, Detail: container.Clip(err.Error())})
@@ -93,28 +119,11 @@ func (g *Guard) count(u User) {
 		u.Kill(nodeFault(err))
 	}
 	g.fullest = Room{max(g.fullest.Bytes, held.Bytes), max(g.fullest.Files, held.Files)}
+	return held
 }
 
 func nodeFault(err error) container.End {
 	return container.End{Reason: container.NodeFault, Detail: container.Clip(err.Error())}
-}
-
-// Filler returns the container that holds the most of a disk which has just run short, of inodes or else of space. It returns
-// none if all of them together hold under half of the margin with which the node opens again, since then another program took the rest.
-// It can be slow, and any goroutine may call it.
-func (g *Guard) Filler(users []User, ofFiles bool, margin Room) (filler container.ID) {
-	most, all := Room{trifleSize, trifleFiles}, Room{}
-	for _, u := range users {
-		held, _ := measureTree(g.Disk.Path(u.ID), u.Unnamed(), g.Bound) // Its bound is count enough.
-		all = Room{all.Bytes + held.Bytes, all.Files + held.Files}
-		if ofFiles && held.Files > most.Files || !ofFiles && held.Bytes > most.Bytes {
-			filler, most = u.ID, held
-		}
-	}
-	if ofFiles && 2*all.Files < margin.Files || !ofFiles && 2*all.Bytes < margin.Bytes {
-		return ""
-	}
-	return filler
 }
 
 // measureTree returns the disk space and the files beneath dir, on top of what is unnamed. It stops with an error once

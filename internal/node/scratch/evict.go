@@ -1,0 +1,191 @@
+//go:build linux
+
+package scratch
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/offload"
+)
+
+// A node whose disk falls below its reserve gives up all of its batch. But one container has usually taken the room, and to evict
+// that one alone stops the fall and frees as much. The node stays open for that only while most of the reserve is left.
+
+const (
+	// countWait is how long a look at the disk waits for a count, which then goes on in the background.
+	countWait = 20 * time.Millisecond
+	// evictWithin is how long the count, the kills and the removal of the victims' files may take.
+	evictWithin = 30 * time.Second
+	// settleTime is how old a count must be to be surely from before a shortage.
+	settleTime = 2 * time.Second
+	// A container with no more scratch space, or files, than these is never evicted or named for a short disk.
+	trifleSize, trifleFiles = grant.MiB, 100
+)
+
+// Reading is one look at the disk.
+type Reading struct {
+	Free  Room
+	Least Room // With less free, the disk is short.
+	Slack Room // How far below that it may fall while some containers are evicted, before all must be.
+}
+
+func (r Reading) lacks() Room { return r.Least.minus(r.Free) }
+
+func (r Room) minus(o Room) Room { return Room{r.Bytes - o.Bytes, r.Files - o.Files} }
+func (r Room) plus(o Room) Room  { return Room{r.Bytes + o.Bytes, r.Files + o.Files} }
+func (r Room) div(n int64) Room  { return Room{r.Bytes / grant.Bytes(n), r.Files / n} }
+func (r Room) over(o Room) bool  { return r.Bytes > o.Bytes || r.Files > o.Files }
+
+// of returns the inodes, or else the bytes.
+func (r Room) of(files bool) int64 {
+	if files {
+		return r.Files
+	}
+	return int64(r.Bytes)
+}
+
+var trifle = Room{trifleSize, trifleFiles}
+
+// eviction is the state of [Guard.Evict] in one shortage.
+type eviction struct {
+	began time.Time
+	count offload.Call[[]holding]
+	// As of the last kill: what the disk lacked, and what each of the survivors held.
+	lacked    Room
+	survivors map[container.ID]Room
+}
+
+// holding is what one container has on the disk.
+type holding struct {
+	User
+	held, grown Room
+	cause       container.Cause // If it is evicted.
+}
+
+// Evict ends as few containers as will bring a short disk back above its reserve. It returns true while the disk is short and that
+// is under way. If the disk is short and it returns false, all of batch must go. Call it at each look at the disk of a node that is open,
+// from one goroutine.
+func (g *Guard) Evict(now Reading, users func() []User) (underWay bool) {
+	fell := g.lastFree.minus(now.Free)
+	g.lastFree = now.Free
+	if g.eviction == nil {
+		g.eviction = &eviction{began: time.Now()}
+	}
+	lacks := now.lacks()
+	underWay = lacks.over(Room{}) && !lacks.over(now.Slack) && time.Since(g.eviction.began) < evictWithin && g.advance(now, fell, users)
+	if !underWay {
+		g.eviction = nil
+	}
+	return underWay
+}
+
+// advance counts and kills if that is due, and reports whether the rest of batch may stay until the next look.
+func (g *Guard) advance(now Reading, fell Room, users func() []User) bool {
+	e, lacks := g.eviction, now.lacks()
+	if e.survivors != nil && !lacks.minus(e.lacked).over(now.Slack.div(8)) {
+		return true
+	}
+	all, counted := e.count.Try(countWait, func() []holding { return g.holdings(users()) })
+	if !counted { // The next look may find as much again gone.
+		return e.survivors != nil || !lacks.plus(fell).over(now.Slack)
+	}
+	var victims []holding
+	if e.survivors == nil {
+		victims = g.firstVictims(now, all)
+		if len(victims) == 0 {
+			return false
+		}
+	} else { // The disk goes on filling before the victims' files are gone.
+		all = slices.DeleteFunc(all, func(h holding) bool { _, ok := e.survivors[h.ID]; return !ok })
+		for _, h := range all {
+			if h.held.minus(e.survivors[h.ID]).over(now.Slack.div(16)) {
+				victims = append(victims, h)
+			}
+		}
+	}
+	e.lacked, e.survivors = lacks, map[container.ID]Room{}
+	for _, h := range all {
+		e.survivors[h.ID] = h.held
+	}
+	for _, v := range victims {
+		delete(e.survivors, v.ID)
+		v.Kill(container.End{
+			Reason: container.NodeFault, Cause: v.cause,
+			Detail: fmt.Sprintf("the node's disk ran short, and it was evicted to free its %v in %d files", v.held.Bytes, v.held.Files),
+		})
+	}
+	return true
+}
+
+// holdings can be slow, unless the file system keeps project quotas.
+func (g *Guard) holdings(users []User) (all []holding) {
+	before := g.settledCount()
+	for _, u := range users {
+		dir := g.Disk.Path(u.ID)
+		held, ok := quotaUse(dir)
+		if !ok {
+			held, _ = measureTree(dir, u.Unnamed(), g.Bound) // Its bound is count enough.
+		}
+		all = append(all, holding{User: u, held: held, grown: held.minus(before.held[u.ID])})
+	}
+	return all
+}
+
+// firstVictims is chooseVictims for a disk that has just run short. It also says who is to blame.
+func (g *Guard) firstVictims(now Reading, all []holding) []holding {
+	lacks := now.lacks()
+	ofFiles := lacks.Files > 0
+	victims := chooseVictims(all, ofFiles, lacks.plus(now.Slack.div(4)).of(ofFiles)) // Or the disk would be short again at once.
+	var grown Room
+	for _, h := range all {
+		grown = grown.plus(h.grown)
+	}
+	// If another program took most of the room, a victim has no reason to wait before its next try.
+	batchFilled := 2*grown.of(ofFiles) >= g.settledCount().free.minus(now.Free).of(ofFiles)
+	if len(victims) > 0 && batchFilled && victims[0].grown.of(ofFiles) > 0 { // Only one waits, so that tasks which fit one at a time fall out of step.
+		victims[0].cause = container.CauseFilledDisk
+	}
+	return victims
+}
+
+// chooseVictims returns containers that hold what is needed between them, or none if all of batch holds too little. One that is
+// enough by itself comes first, and of those the one that has grown the most.
+func chooseVictims(all []holding, ofFiles bool, need int64) []holding {
+	all = slices.DeleteFunc(slices.Clone(all), func(h holding) bool { return h.held.of(ofFiles) <= trifle.of(ofFiles) })
+	slices.SortFunc(all, func(a, b holding) int {
+		return cmp.Or(
+			cmp.Compare(min(b.held.of(ofFiles), need), min(a.held.of(ofFiles), need)),
+			cmp.Compare(b.grown.of(ofFiles), a.grown.of(ofFiles)),
+			cmp.Compare(b.held.of(ofFiles), a.held.of(ofFiles)))
+	})
+	for i, h := range all {
+		need -= h.held.of(ofFiles)
+		if need <= 0 {
+			return all[:i+1]
+		}
+	}
+	return nil
+}
+
+// Filler is for a node that gives up all of its batch. It returns the container that holds the most of the disk, of inodes or else of
+// space. It returns none if all together hold under half of the margin with which the node opens again, since then another program took
+// the rest. It can be slow, and any goroutine may call it.
+func (g *Guard) Filler(users []User, ofFiles bool, margin Room) (filler container.ID) {
+	most, total := trifle.of(ofFiles), int64(0)
+	for _, h := range g.holdings(users) {
+		held := h.held.of(ofFiles)
+		total += held
+		if held > most {
+			filler, most = h.ID, held
+		}
+	}
+	if 2*total < margin.of(ofFiles) {
+		return ""
+	}
+	return filler
+}

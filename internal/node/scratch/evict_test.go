@@ -1,0 +1,167 @@
+//go:build linux
+
+package scratch
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+)
+
+// shortage is a disk of 10,000 MiB with a reserve of 2,000, in virtual time. Its containers hold only files with no name.
+type shortage struct {
+	Guard
+	held    map[container.ID]grant.Bytes // In MiB.
+	service grant.Bytes
+	slow    time.Duration // Of each count.
+	ends    map[container.ID]container.End
+}
+
+func inShortage(t *testing.T, held map[container.ID]grant.Bytes, story func(*testing.T, *shortage)) {
+	disk := newDisk(Config{RunDir: t.TempDir(), StateDir: t.TempDir()})
+	if _, err := disk.Make("any"); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(disk.writes.close)
+	synctest.Test(t, func(t *testing.T) {
+		s := &shortage{Guard: Guard{Disk: disk, Bound: 100 * grant.GiB}, held: held, ends: map[container.ID]container.End{}}
+		s.Check(s.reading().Free, s.users())
+		time.Sleep(10 * time.Second)
+		if s.look() || len(s.ends) > 0 {
+			t.Fatal("the disk is not short yet, and these have ended:", s.ends)
+		}
+		story(t, s)
+		time.Sleep(time.Hour) // For any count that was left behind.
+	})
+}
+
+func (s *shortage) reading() Reading {
+	free := 10_000 - s.service
+	for _, held := range s.held {
+		free -= held
+	}
+	return Reading{Free: Room{free * grant.MiB, 1 << 30}, Least: Room{2000 * grant.MiB, 20_000}, Slack: Room{1000 * grant.MiB, 5000}}
+}
+
+func (s *shortage) users() (users []User) {
+	for id, held := range s.held {
+		slow := s.slow / time.Duration(len(s.held))
+		users = append(users, User{
+			ID: id, Exited: func() bool { return false }, Kill: func(end container.End) { s.ends[id] = end },
+			Unnamed: func() grant.Bytes { time.Sleep(slow); return held * grant.MiB },
+		})
+	}
+	return users
+}
+
+func (s *shortage) look() (open bool) {
+	time.Sleep(100 * time.Millisecond)
+	users := s.users()
+	return s.Evict(s.reading(), func() []User { return users })
+}
+
+func (s *shortage) expect(t *testing.T, open bool, named container.ID, ended ...container.ID) {
+	t.Helper()
+	if got := s.look(); got != open || !slices.Equal(slices.Sorted(maps.Keys(s.ends)), ended) {
+		t.Fatalf("the node stays open: %t; these have ended: %v", got, s.ends)
+	}
+	for id, end := range s.ends {
+		if end.Reason != container.NodeFault || (end.Cause == container.CauseFilledDisk) != (id == named) {
+			t.Errorf("%s ended as %+v", id, end)
+		}
+	}
+}
+
+func TestOnlyTheContainerThatFillsADiskIsEvictedThoughAnotherHoldsMore(t *testing.T) {
+	inShortage(t, map[container.ID]grant.Bytes{"holder": 6000, "idle": 0, "busy": 10}, func(t *testing.T, s *shortage) {
+		s.held["filler"], s.held["busy"] = 2100, 50
+		s.expect(t, true, "filler", "filler")
+		s.held["filler"] += 400 // It takes a moment to die.
+		s.expect(t, true, "filler", "filler")
+		delete(s.held, "filler")
+		s.expect(t, false, "filler", "filler") // The disk is no longer short.
+	})
+}
+
+func TestASecondFillerIsEvictedBeforeTheFirstsFilesAreGone(t *testing.T) {
+	inShortage(t, map[container.ID]grant.Bytes{"neighbour": 500}, func(t *testing.T, s *shortage) {
+		s.held["a"], s.held["b"] = 3900, 3700
+		s.expect(t, true, "a", "a")
+		s.held["b"] += 200
+		s.expect(t, true, "a", "a", "b")
+	})
+}
+
+func TestSeveralAreEvictedIfNoneHoldsEnough(t *testing.T) {
+	inShortage(t, map[container.ID]grant.Bytes{"idle": 0}, func(t *testing.T, s *shortage) {
+		s.service = 7500
+		time.Sleep(countEvery)
+		s.Check(s.reading().Free, s.users())
+		time.Sleep(settleTime)
+		s.held["a"], s.held["b"], s.held["c"] = 200, 190, 180
+		s.expect(t, true, "a", "a", "b")
+	})
+}
+
+func TestAVictimOfAServicesWritesIsNotBlamed(t *testing.T) {
+	inShortage(t, map[container.ID]grant.Bytes{"holder": 3000, "idle": 0}, func(t *testing.T, s *shortage) {
+		s.service, s.held["holder"] = 5000, 3100
+		s.expect(t, true, "", "holder")
+	})
+}
+
+func TestAllOfBatchGoesUnlessAnEvictionWillDoInTime(t *testing.T) {
+	for name, story := range map[string]func(*testing.T, *shortage){
+		"batch holds too little": func(t *testing.T, s *shortage) {
+			s.service, s.held["filler"] = 8000, 100
+			s.expect(t, false, "")
+		},
+		"half of the reserve went at once": func(t *testing.T, s *shortage) {
+			s.held["filler"] = 9100
+			s.expect(t, false, "")
+		},
+		"it goes while the victim's files are removed": func(t *testing.T, s *shortage) {
+			s.held["filler"] = 8100
+			s.expect(t, true, "filler", "filler")
+			s.service = 1000
+			s.expect(t, false, "filler", "filler")
+		},
+		"those are never removed": func(t *testing.T, s *shortage) {
+			s.held["filler"] = 8100
+			s.expect(t, true, "filler", "filler")
+			time.Sleep(evictWithin)
+			s.expect(t, false, "filler", "filler")
+		},
+		"the count is slow, and the disk fills fast": func(t *testing.T, s *shortage) {
+			s.slow, s.held["filler"] = time.Second, 7500
+			s.expect(t, false, "")
+			s.held["filler"] += 800
+			s.expect(t, false, "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) { inShortage(t, map[container.ID]grant.Bytes{"neighbour": 0}, story) })
+	}
+}
+
+func TestASlowCountIsWaitedForWhileTheDiskFillsSlowly(t *testing.T) {
+	inShortage(t, map[container.ID]grant.Bytes{"neighbour": 0}, func(t *testing.T, s *shortage) {
+		s.slow, s.held["filler"] = time.Second, 7990
+		s.expect(t, false, "")
+		s.held["filler"] += 20
+		s.expect(t, true, "")
+		time.Sleep(time.Second)
+		s.expect(t, true, "filler", "filler")
+	})
+}
+
+func TestADiskThatIsShortOfInodesCostsTheContainerThatHasThem(t *testing.T) {
+	all := []holding{{User: User{ID: "large"}, held: Room{grant.GiB, 10}}, {User: User{ID: "many"}, held: Room{grant.MiB, 9000}}}
+	if victims := chooseVictims(all, true, 2000); len(victims) != 1 || victims[0].ID != "many" {
+		t.Errorf("got %+v", victims)
+	}
+}

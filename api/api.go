@@ -57,14 +57,16 @@ type Opened struct {
 	// DoubtedAbove is set if the ledger has found its disks put back. Sessions of the old cluster with a higher number may be
 	// from after that was done, so their marks showed nothing.
 	DoubtedAbove uint64
+	OpenedAt     int64 // In Unix seconds, on the broker's clock.
 }
 
 // Heartbeat keeps a session alive. It needs no reply.
 type Heartbeat struct {
-	Session Session
-	Echo    Stamp
-	Confirm grant.Cursor // Ends up to here are safely handled, and the ledger may let them go.
-	Mark    uint64       // How far the scheduler's stored state has come, by its own count.
+	Session  Session
+	Echo     Stamp
+	Confirm  grant.Cursor // Ends up to here are safely handled, and the ledger may let them go.
+	Mark     uint64       // How far the scheduler's stored state has come, by its own count.
+	OpenedAt int64        // As in [Opened], or zero.
 }
 
 // Feed is one message of a broker's stream of grants. The stream starts with every grant that the broker holds,

@@ -10,3 +10,5 @@ Commands for other closures don't count, so the stop still loses no race to cord
 **Cost.** Each member holds up to 65,536 closures in memory. When it forgets them, or loads a snapshot, a change that is under way is planned again.
 
 **Tests.** `TestACommandThatIsHeldUpUndoesNoLaterOne` and `TestAChangeFromBeforeTheCommandsThatAreRememberedIsPlannedAgain`.
+
+A request could still be held up before it reached the broker: see [held-up-commands.md](held-up-commands.md).

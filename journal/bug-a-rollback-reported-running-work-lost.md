@@ -26,3 +26,5 @@ Only a wait of `--max-lease` after every restart of all members would cover that
 
 **Tests.** `TestALedgerThatWasPutBackReportsNoContainerLostWhileALongerLeaseMayLast`, `TestALeaderWaitsOutTheBrokersLongestLeaseAfterARollbackThoughAMemberIsDown`,
 `TestTheLongestLeaseCountsOnlyInAnEntryOfTheThirdFormat`, `TestAWaitForAForgottenLeaseIsTheSameAfterASnapshot`. `TestALedgerThatWasPutBackReportsNoContainerLostBeforeAnyWitnessComes` is expected to fail.
+
+**Closed** in 0.4.0 by [a wait after every cold start](cold-starts.md). The last test now passes.

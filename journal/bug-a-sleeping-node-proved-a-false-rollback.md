@@ -28,3 +28,5 @@ looks just like the witness of a true rollback. Believing it costs time; doubtin
 | Doubt every witness that gives no time. I tried it | The sleeper passes, and `TestASecondRollbackToTheSameDisksIsNoticed` fails: the same `Hello` there is the only proof of a true rollback |
 | Doubt it if its last epoch is the one in the ledger's record of the node | A cluster that is founded again gives the same small epochs, so a true witness can match. And it misses a node that the ledger never knew |
 | Lend nothing for a while, but keep the id and raise no alarm | A true rollback would then lose cordons and stops in silence |
+
+**Closed** in 0.4.0 by the first of those cures, now that [every witness gives a time](cold-starts.md#witnesses).

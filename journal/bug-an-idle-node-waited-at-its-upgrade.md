@@ -11,3 +11,5 @@ entries, the newcomer's state is held back until its lease is over. No entry app
 **Cost.** A second commit for that one link. A copy of a disk of 0.2.0 can take the name of an idle node that has no link just then, as it could in 0.2.0.
 
 **Tests.** `TestAnUpgradedNodeWithAnotherBootHasItsNameAtOnceOnlyIfNothingRunsThere`, `TestACopyThatFindsANameVacantJustBeforeItsHolderReturnsGetsNothingReportedLost`.
+
+**Removed** in 0.4.0, with the rest of the code for agents of 0.2.0. The ledger still applies the entries that it left.

@@ -8,3 +8,5 @@
 A stopped member is the lesser fault, and its upgrade cures it.
 
 **Test.** `TestAnOlderMemberThatRestartsIsSentNoEntryThatItCannotRead`, which is expected to fail. It shows the leader's decision, and runs no program of 0.2.0.
+
+**Closed** in 0.4.0, which shares no cluster with 0.2.0 and [writes no such single entry](cold-starts.md).

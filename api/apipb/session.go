@@ -16,7 +16,7 @@ func OpenedTo(o api.Opened) *pb.OpenSessionResponse {
 	return &pb.OpenSessionResponse{
 		Session: SessionToken(o.Session), SessionNumber: o.Session.Number, Stamp: StampToken(o.Stamp),
 		Brokers: BrokersTo(o.Brokers), Unfinished: RecordsTo(o.Unfinished),
-		Confirmed: CursorToken(o.Confirmed), Head: CursorToken(o.Head), Mark: o.Mark, DoubtedAbove: o.DoubtedAbove,
+		Confirmed: CursorToken(o.Confirmed), Head: CursorToken(o.Head), Mark: o.Mark, DoubtedAbove: o.DoubtedAbove, OpenedAt: o.OpenedAt,
 	}
 }
 
@@ -28,13 +28,13 @@ func OpenedFrom(m *pb.OpenSessionResponse) (api.Opened, error) {
 	head, badHead := ParseCursor("head", m.GetHead())
 	return api.Opened{
 		Session: session, Stamp: stamp, Brokers: BrokersFrom(m.GetBrokers()), Unfinished: RecordsFrom(m.GetUnfinished()),
-		Confirmed: confirmed, Head: head, Mark: m.GetMark(), DoubtedAbove: m.GetDoubtedAbove(),
+		Confirmed: confirmed, Head: head, Mark: m.GetMark(), DoubtedAbove: m.GetDoubtedAbove(), OpenedAt: m.GetOpenedAt(),
 	}, first(badSession, badStamp, badConfirmed, badHead)
 }
 
 // HeartbeatTo builds the message for h.
 func HeartbeatTo(h api.Heartbeat) *pb.HeartbeatRequest {
-	return &pb.HeartbeatRequest{Session: SessionToken(h.Session), Stamp: StampToken(h.Echo), Confirm: CursorToken(h.Confirm), Mark: h.Mark}
+	return &pb.HeartbeatRequest{Session: SessionToken(h.Session), Stamp: StampToken(h.Echo), Confirm: CursorToken(h.Confirm), Mark: h.Mark, OpenedAt: h.OpenedAt}
 }
 
 // HeartbeatFrom reads m.
@@ -42,7 +42,7 @@ func HeartbeatFrom(m *pb.HeartbeatRequest) (api.Heartbeat, error) {
 	session, badSession := ParseSession("session", m.GetSession())
 	echo, badStamp := ParseStamp("stamp", m.GetStamp())
 	confirm, badConfirm := ParseCursor("confirm", m.GetConfirm())
-	return api.Heartbeat{Session: session, Echo: echo, Confirm: confirm, Mark: m.GetMark()}, first(badSession, badStamp, badConfirm)
+	return api.Heartbeat{Session: session, Echo: echo, Confirm: confirm, Mark: m.GetMark(), OpenedAt: m.GetOpenedAt()}, first(badSession, badStamp, badConfirm)
 }
 
 // StopTo builds the message that stops ids, of which there may be MaxBatch.

@@ -58,6 +58,7 @@ type Core struct {
 	nextTick mono.Time
 
 	session      api.Session // Zero between sessions.
+	openedAt     int64       // As in [api.Opened].
 	opening      call
 	openTimedOut bool // The last attempt did, so this one gets longer.
 	opens        int  // Attempts so far, to take the seeds in turn.
@@ -139,7 +140,7 @@ func (c *Core) Opened(now mono.Time, tag Tag, opened *api.Opened) {
 	}
 	c.observer.Opened(now, opened)
 	c.opening, c.openTimedOut = call{}, false
-	c.session, c.stamp, c.listedAt = opened.Session, opened.Stamp, api.Stamp{}
+	c.session, c.openedAt, c.stamp, c.listedAt = opened.Session, opened.OpenedAt, opened.Stamp, api.Stamp{}
 	c.nextTick, c.nextBeat, c.stampAt = now, now, now
 	c.list(opened.Stamp, opened.Brokers)
 	c.adopt(opened.Unfinished)
@@ -199,7 +200,7 @@ func (c *Core) beat(now mono.Time) {
 		return
 	}
 	c.nextBeat = now.Add(heartbeatEvery)
-	heartbeat := api.Heartbeat{Session: c.session, Echo: c.stamp, Confirm: cmp.Or(c.forgotten, c.confirmed), Mark: c.mark}
+	heartbeat := api.Heartbeat{Session: c.session, Echo: c.stamp, Confirm: cmp.Or(c.forgotten, c.confirmed), Mark: c.mark, OpenedAt: c.openedAt}
 	sent := 0
 	for _, sound := range [...]bool{true, false} {
 		for _, l := range c.lines {

@@ -27,58 +27,71 @@ func TestAnotherBootWaitsUntilTheFirstOnesContainersAreSurelyGone(t *testing.T) 
 	equal(t, "the answer once the lease has run out", w.dial(0, h).rejected, "")
 }
 
-// upgraded returns a linked node of 0.2.0, and the Hello of its next agent, or of that on a copy of its disk.
-func upgraded(w *world) (*node, link.Hello) {
-	h := hello("n")
-	h.Boot = "old"
-	n := w.connect(0, h)
-	h.Boot, h.EarlierBoot, h.Incarnation = "new", "old", 2
-	return n, h
-}
-
 func (n *node) hangsUp() {
 	n.silent = true
 	n.host.Closed(n.w.now, n.link)
 	n.w.settle()
 }
 
-func TestAnUpgradedNodeWithAnotherBootHasItsNameAtOnceOnlyIfNothingRunsThere(t *testing.T) {
-	w := newWorld(t, 1)
-	n, h := upgraded(w)
-	equal(t, "the answer beside a link", w.dial(0, h).rejected, link.NameTaken)
+func (w *world) cloned() string { return fmt.Sprint(w.hosts[0].Cloned(), w.hosts[1].Cloned()) }
+
+func TestACloneOnTheSameKernelIsRefusedAndNamed(t *testing.T) {
+	w, h := newWorld(t, 2), hello("n")
+	h.Boot, h.Part = "both", "original"
+	n := w.connect(0, h)
+	h.Part, h.Incarnation = "clone", 2
+	for range 3 {
+		h.Attempt++
+		equal(t, "the answer", w.dial(1, h).rejected, link.NameTaken)
+		w.run(time.Second)
+	}
+	equal(t, "the original's target", n.grant().Target, cores(16))
+	equal(t, "what is reported", w.cloned(), "[n] []")
+	w.run(cloneShownFor)
+	equal(t, "what is reported once it has gone", w.cloned(), "[] []")
+
 	n.runs("a")
 	n.hangsUp()
-	equal(t, "the answer beside a container", w.dial(0, h).rejected, link.NameTaken)
+	equal(t, "the answer while the original has a container and no link", w.dial(1, h).rejected, link.NameTaken)
 	n = n.relink(0, "a")
 	n.exits("a")
 	n.hangsUp()
-	other := h
-	other.EarlierBoot = "another"
-	equal(t, "the answer to another disk", w.dial(0, other).rejected, link.NameTaken)
-	equal(t, "the target", w.connect(0, h).grant().Target, cores(16))
+	equal(t, "the answer once it has neither", w.dial(1, h).rejected, "")
 }
 
-func TestACopyThatFindsANameVacantJustBeforeItsHolderReturnsGetsNothingReportedLost(t *testing.T) {
-	w := newWorld(t, 2)
-	n, h := upgraded(w)
-	n.hangsUp()
-	slow := w.hosts[1]
-	slow.cut = true
-	clone := w.dial(1, h)
-	for _, b := range slow.take() {
-		slow.Committed(w.now, b, w.apply(b))
+func TestARebootIsNotReportedAsACloneAndGetsItsNameBack(t *testing.T) {
+	w, h := newWorld(t, 2), hello("n")
+	h.Boot = "first"
+	w.connect(0, h).silent = true
+	h.Boot, h.Incarnation = "second", 2
+	rebooted := w.now
+	for w.dial(0, h).rejected != "" {
+		h.Attempt++
+		w.run(500 * time.Millisecond)
+		equal(t, "what is reported", w.cloned(), "[] []")
+		within(t, "the wait", w.now.Sub(rebooted), 42*time.Second)
 	}
-	n = n.relink(0)
-	w.allocate(n.host, n.request("a"))
-	ids(t, "what the original starts", n.starts, "a")
-	n.hangsUp()
-	slow.cut = false
-	w.settle()
-	clone.report(link.Report{Whole: true, Beat: true})
-	w.run(ledger.RenewWindow + grant.DefaultLease.Expiry + ledger.KillTime)
-	equal(t, "it is final within its lease", w.record("a").State.Final(), false)
-	w.run(3 * time.Second)
-	equal(t, "its end", w.record("a").End.Reason, container.NodeLost)
+}
+
+// Agents of 0.3.0 give no Part.
+func TestTwoAgentsThatLookAlikeDoNotTakeTurnsWithTheName(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		w, original := newWorld(t, 2), hello("n")
+		original.Boot, original.Cluster = "both", 7
+		n, clone, held := w.connect(0, original), original, []container.ID(nil)
+		if busy {
+			n.runs("a")
+			held = append(held, "a")
+		}
+		w.run(time.Second)
+		clone.Incarnation = 2
+		original.Attempt, original.LastEpoch = 2, n.epoch
+		clone.Attempt, clone.LastEpoch = 2, w.connect(1, clone).epoch
+		back := w.connect(0, original, held...)
+		equal(t, "the original is refused", back.rejected != "", !busy)
+		equal(t, "the clone is refused", w.dial(1, clone).rejected != "", busy)
+		equal(t, "a container is reported lost", w.record("a").State.Final(), false)
+	}
 }
 
 func TestACopyOfARunningMachinesMemoryGetsNoRunningContainerReportedLost(t *testing.T) {
@@ -122,7 +135,6 @@ func TestACopyOfAMachinesMemoryThatLinksJustAsTheOriginalStartsAContainer(t *tes
 	knownbug.Shows(t, "memory-clone", "runs on the original", broken)
 }
 
-// An agent of 0.2.0 that restarts forgets a start that it has answered and not yet made.
 func TestANodeThatMayBeACopyKeepsItsLeaseWhileItWaits(t *testing.T) {
 	w, h := newWorld(t, 1), hello("n")
 	h.Boot = "same"

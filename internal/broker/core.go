@@ -55,15 +55,8 @@ type Core struct {
 	brokers         []api.Broker // Never changed in place.
 	addresses       []string     // Of brokers. Never changed in place.
 	revoked         ledger.Revoked
-	witness         witness
+	lineage         lineage
 	stores          stores
-	sinceRollback   time.Duration // As of the last tick.
-	sinceForerunner time.Duration // Likewise.
-	strays          bool          // Likewise.
-	foreignAt       mono.Time     // When it last learned of a lease of another cluster's.
-	foreignUntil    mono.Time     // When the last of those ends.
-	forerunner      bool          // Somebody has been in another cluster, and the ledger has yet to say that it knows.
-	joinedAt        int64         // On the wall clock.
 
 	source    ledger.Policy
 	parsed    *policy.Policy // Of source alone.
@@ -76,8 +69,9 @@ type Core struct {
 
 	links   []*Link // Every link that is not closed.
 	byEpoch map[grant.Epoch]*Link
-	byNode  map[string]*Link // Squared links only.
-	due     []*Link          // Owed an Order at the next Flush.
+	byNode  map[string]*Link    // Squared links only.
+	clones  map[string]refusals // By the name of the node.
+	due     []*Link             // Owed an Order at the next Flush.
 	sweepAt mono.Time
 	calls   calls
 	digests digester
@@ -91,7 +85,7 @@ func New(cfg Config, propose func(*ledger.Batch)) *Core {
 	return &Core{
 		cfg: cfg, log: proposer{send: propose}, parsed: policy.Default(), policy: policy.Default(),
 		outages: newPatience(),
-		byEpoch: map[grant.Epoch]*Link{}, byNode: map[string]*Link{},
+		byEpoch: map[grant.Epoch]*Link{}, byNode: map[string]*Link{}, clones: map[string]refusals{},
 	}
 }
 
@@ -103,6 +97,7 @@ func (c *Core) Step(now mono.Time, wall time.Time) {
 	c.expireCalls(now)
 	c.checkContact(now)
 	c.sweep(now)
+	c.forgetClones(now)
 	c.followCalendar(now)
 	c.followLongestLease(now)
 	c.beatFeeds(now)

@@ -71,11 +71,11 @@ func (c *Core) newVersion(now mono.Time, l *Link, target grant.Resources) {
 
 // mayGrow also holds growth back while commands pile up: it would only bring more of them.
 func (c *Core) mayGrow(now mono.Time, p *pool) bool {
-	return now < p.growUntil && !c.strays && len(c.log.queue.changes) < maxQueued/2
+	return now < p.growUntil && !c.lineage.strays && len(c.log.queue.changes) < maxQueued/2
 }
 
 func (c *Core) wait(l *Link) {
-	if l.bound = policy.BoundNoScheduler; c.strays {
+	if l.bound = policy.BoundNoScheduler; c.lineage.strays {
 		l.bound = policy.BoundRestored
 	}
 	if !l.waiting {

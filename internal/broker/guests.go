@@ -18,15 +18,15 @@ import (
 // strayWithin is the most that a stray gets of its notice. Its task may be started again, and nobody waits for its end.
 const strayWithin = ledger.KillTime
 
-// waitForStrays has a restored ledger lend nothing for as long as a stray could live under the node's lease. An agent of
-// 0.2.0 gives one all of its notice. Any container of a doubted link may be one.
+// waitForStrays has a restored ledger lend nothing for as long as a stray could live under the node's lease, since one
+// that is still there has missed its deadline. Any container of a doubted link may be one.
 func (c *Core) waitForStrays(now mono.Time, l *Link) {
 	found := l.phase == doubted && len(l.tenants) > 0
 	for _, p := range l.guests {
 		found = found || p == nil
 	}
-	if found && c.strays {
-		c.foreignUntil = max(c.foreignUntil, now.Add(ledger.RenewWindow+l.lease.Expiry))
+	if found {
+		c.lineage.prolongStrays(now, l.lease.Expiry)
 	}
 }
 

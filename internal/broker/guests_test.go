@@ -290,7 +290,7 @@ func TestALedgerThatTakesALostOnesPlaceWaitsOutItsLeases(t *testing.T) {
 	}
 }
 
-func TestARestoredLedgerLendsNothingWhileAnOldAgentGivesAStrayItsNotice(t *testing.T) {
+func TestARestoredLedgerLendsNothingWhileAStrayOutstaysItsDeadline(t *testing.T) {
 	w := newBoundedWorld(t)
 	w.ledger.Restart(8, 0)
 	w.run(time.Second)

@@ -42,7 +42,6 @@ type Link struct {
 	waiting  bool // It is in pool.waiting.
 	lapsed   bool // It is not open, so the feed shows no target.
 	proposed bool // Its attach has gone to the ledger at least once.
-	inherits bool // Its name was vacant, so its attach gives its EarlierBoot.
 	pinned   bool // The ledger remembers its pool. See Core.openTo.
 	bound    policy.Bound
 	index    int // In Core.links.
@@ -91,9 +90,12 @@ type Link struct {
 // Hello starts a link. If the broker can't take it, conn is told why, and the link is closed from the start.
 func (c *Core) Hello(now mono.Time, conn Conn, h link.Hello) *Link {
 	l := &Link{conn: conn, hello: h, phase: closed}
-	if c.overhear(h.Cluster, h.Seen, h.WelcomedAt); h.Cluster != c.cluster {
+	if c.lineage.overhear(h.Cluster, h.Seen, h.WelcomedAt) {
+		c.ticks.hurry()
+	}
+	c.lineage.noteForerunner(now, h.Cluster, c.maxLease())
+	if h.Cluster != c.cluster {
 		l.hello.LastEpoch = 0
-		c.noteForerunner(now, h.Cluster)
 	}
 	if why := c.refuseLink(now, &h); why != "" {
 		conn.Welcome(link.Welcome{Rejected: why})
@@ -138,10 +140,7 @@ func attachCommand(l *Link) (ledger.Attach, int) {
 	l.proposed = true
 	h := &l.hello
 	a := ledger.Attach{
-		Node: h.Node, Machine: h.Machine, Incarnation: h.Incarnation, Attempt: h.Attempt, Boot: h.Boot, LastEpoch: h.LastEpoch,
-	}
-	if l.inherits {
-		a.EarlierBoot = h.EarlierBoot
+		Node: h.Node, Machine: h.Machine, Incarnation: h.Incarnation, Attempt: h.Attempt, Boot: h.Boot, Part: h.Part, LastEpoch: h.LastEpoch,
 	}
 	if l.pinned {
 		a.Pool, a.Unproven = l.pool.name, l.rule.Unproven
@@ -155,8 +154,6 @@ func (c *Core) attached(now mono.Time, l *Link, r ledger.Attached) {
 		if r.Verdict == ledger.Done && c.byEpoch[r.Epoch] == nil {
 			c.detach(r.Epoch)
 		}
-	case r.Vacant && !l.inherits && l.hello.EarlierBoot != "":
-		l.inherits, c.log.queue.attaches, c.log.urgent = true, append(c.log.queue.attaches, l), true
 	case r.Verdict == ledger.Twin:
 		c.reject(l, link.NameTaken)
 	case r.Verdict == ledger.Stranger:
@@ -170,7 +167,7 @@ func (c *Core) attached(now mono.Time, l *Link, r ledger.Attached) {
 		c.byEpoch[r.Epoch] = l
 		l.brokers = c.addresses
 		l.conn.Welcome(link.Welcome{
-			Cluster: c.cluster, Epoch: r.Epoch, Pool: l.pool.name, Brokers: l.brokers, Stamp: c.witness.seen, Broker: uint64(c.id),
+			Cluster: c.cluster, Epoch: r.Epoch, Pool: l.pool.name, Brokers: l.brokers, Stamp: c.lineage.seen, Broker: uint64(c.id),
 			UnixTime: c.wall.Unix(),
 		})
 	}
@@ -218,7 +215,7 @@ func (c *Core) Report(now mono.Time, l *Link, r *link.Report) {
 func (c *Core) beginSquare(now mono.Time, l *Link, r *link.Report) {
 	l.phase, l.square = doubted, &ledger.Square{Epoch: l.epoch(), Ends: r.Ends, Pool: l.pool.name}
 	if l.lease, l.leaseFrom = r.Lease, r.Sent; r.Lease.Expiry > 0 && l.hello.Cluster != 0 && l.hello.Cluster != c.cluster {
-		c.noteForeignLease(now, r.Lease.Expiry)
+		c.lineage.noteForeignLease(now, r.Lease.Expiry)
 	}
 	for _, h := range r.Held {
 		l.square.Held = append(l.square.Held, h.ID)

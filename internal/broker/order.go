@@ -32,7 +32,7 @@ func (c *Core) sendOrder(now mono.Time, l *Link) {
 	o := &c.order
 	o.Terms, o.Starts, o.Stops, o.Settled = l.terms, c.takeStarts(now, l), l.stops, l.settled
 	l.told, l.stops, l.settled = l.terms.Target, nil, nil
-	o.Stamp, o.Due, o.Pending = c.witness.seen, c.deadlines(now, l), l.terms.Target.Memory == 0 && l.pending()
+	o.Stamp, o.Due, o.Pending = c.lineage.seen, c.deadlines(now, l), l.terms.Target.Memory == 0 && l.pending()
 	if o.Brokers = nil; !slices.Equal(l.brokers, c.addresses) {
 		l.brokers, o.Brokers = c.addresses, c.addresses
 	}

@@ -118,11 +118,11 @@ func TestAQuietNodeIsGivenTheLedgersStamps(t *testing.T) {
 
 func TestAStampOfAHigherEraDoesNotHideTheProofOfARollback(t *testing.T) {
 	proof := api.Stamp{Era: 5, At: 90}
-	c := &Core{cluster: 7, witness: witness{seen: api.Stamp{Era: 9, At: 30}}}
-	c.overhear(7, api.Stamp{Era: 8, At: 20}, 0)
-	c.overhear(7, proof, 0)
-	c.overhear(7, api.Stamp{Era: 8, At: 21}, 0)
-	equal(t, "what the ledger is shown", c.witness.overheard, proof)
+	l := lineage{cluster: 7, seen: api.Stamp{Era: 9, At: 30}}
+	l.overhear(7, api.Stamp{Era: 8, At: 20}, 0)
+	l.overhear(7, proof, 0)
+	l.overhear(7, api.Stamp{Era: 8, At: 21}, 0)
+	equal(t, "what the ledger is shown", l.overheard, proof)
 }
 
 func TestABrokerWhoseTicksComeTooLateToRenewSendsItsNodesAway(t *testing.T) {

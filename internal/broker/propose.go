@@ -127,7 +127,7 @@ func (c *Core) launch(now mono.Time, f *flight) {
 	p.flights = append(p.flights, f)
 	f.sent, f.batch.Seq = now, p.seq
 	f.batch.Cluster, f.batch.Broker, f.batch.Floor = c.cluster, c.id, p.flights[0].batch.Seq
-	f.batch.Seen, f.batch.Overheard = c.witness.seen, c.overheardProof()
+	c.lineage.testify(now, &f.batch)
 	c.counts.Batches++
 	p.send(&f.batch)
 }
@@ -191,9 +191,7 @@ func (c *Core) Committed(now mono.Time, b *ledger.Batch, r *ledger.Result) {
 		return
 	}
 	c.noticePause(now)
-	if c.see(r.Cluster, r.Stamp, b.Seen); b.Overheard == neverGiven && b.Tick != nil && b.Cluster == c.cluster {
-		c.witness.strangers, c.witness.proven = nil, false
-	}
+	c.lineage.committed(b, r)
 	switch f := c.log.land(b); {
 	case f == nil:
 	case r.Verdict == ledger.Fenced:

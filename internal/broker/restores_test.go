@@ -1,13 +1,11 @@
 package broker
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/broker/policy"
 )
 
@@ -69,7 +67,7 @@ func TestANodeThatSleptThroughARestoreProvesNoRollback(t *testing.T) {
 	w := newWorld(t, 1)
 	fromTheLostCluster := func(name string) {
 		h := hello(name)
-		h.Cluster = 5
+		h.Cluster, h.WelcomedAt = 5, w.wall().Unix()
 		w.dial(0, h)
 		w.run(time.Second)
 	}
@@ -100,19 +98,16 @@ func TestTheFirstNodeToShowAnotherClusterProvesARollbackOnlyIfItWasThereLater(t 
 	}
 }
 
-func TestAnOlderAgentThatSleptThroughAnOlderRestoreProvesNoRollback(t *testing.T) {
+func TestAWitnessThatGivesNoTimeProvesNoRollback(t *testing.T) {
 	w, h := newWorld(t, 1), hello("n")
-	h.Cluster = 5 // Neither it nor the ledger of 0.2.0 noted when that was.
+	h.Cluster = 5 // Neither it nor the ledger noted when that was.
 	w.hosts, w.nodes, w.session = nil, nil, api.Session{}
 	w.coldStart(w.ledger)
 	w.start(1).dial(0, h)
+	_ = w.hosts[0].Heartbeat(w.now, api.Heartbeat{Session: api.Session{Cluster: 6, Pool: policy.DefaultPool, Number: 1}})
 	w.session = api.Session{}
 	w.run(time.Second)
-	var declared error
-	if w.cluster() != 7 {
-		declared = errors.New("a sound ledger declared a rollback")
-	}
-	knownbug.Shows(t, "older-sleeper-proves-a-rollback", "declared a rollback", declared)
+	equal(t, "the cluster", w.cluster(), 7)
 }
 
 func TestANodeThatSleptThroughARestoreAndDialsWhileTheMembersAreDownProvesNoRollback(t *testing.T) {

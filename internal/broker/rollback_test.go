@@ -14,14 +14,14 @@ import (
 
 func TestTheLastStampOfAnEraIsKeptUntilTheLedgerHasBeenShownIt(t *testing.T) {
 	old, undone, rolledBack := api.Stamp{Era: 1, At: 10}, api.Stamp{Era: 5, At: 20}, api.Stamp{Era: 3, At: 30}
-	c := &Core{cluster: 7, witness: witness{seen: old}}
-	c.see(7, undone, old)
-	if c.see(7, rolledBack, old); c.witness.seen != undone {
-		t.Fatalf("after the result of an earlier batch, the broker would show %v", c.witness.seen)
+	l := lineage{cluster: 7, seen: old}
+	result := func(s, showed api.Stamp) api.Stamp {
+		l.committed(&ledger.Batch{Seen: showed}, &ledger.Result{Cluster: 7, Stamp: s})
+		return l.seen
 	}
-	if c.see(7, rolledBack, undone); c.witness.seen != rolledBack {
-		t.Errorf("once the ledger has accepted that stamp, the broker still shows %v", c.witness.seen)
-	}
+	result(undone, old)
+	equal(t, "what it would show after the result of an earlier batch", result(rolledBack, old), undone)
+	equal(t, "and once the ledger has accepted that stamp", result(rolledBack, undone), rolledBack)
 }
 
 // coldStart restarts every member on the given disks.
@@ -39,17 +39,24 @@ func oldDisks() *ledger.Ledger {
 func (w *world) cluster() grant.ClusterID { return w.ledger.EndsHead("").Cluster }
 
 func TestASecondRollbackToTheSameDisksIsNoticed(t *testing.T) {
-	for _, witness := range []string{"a broker", "a node"} {
+	for _, witness := range []string{"a broker", "a node", "a scheduler"} {
 		w, h := newWorld(t, 1), hello("n")
 		w.coldStart(oldDisks())
 		w.run(time.Second)
 		first := w.cluster()
 		equal(t, "the first is noticed", first != 7, true)
-		h.Cluster, h.Seen = first, w.ledger.Now()
+		h.Cluster, h.Seen, h.WelcomedAt = first, w.ledger.Now(), w.wall().Unix()
+		beat := api.Heartbeat{Session: w.open(policy.DefaultPool), Echo: h.Seen, OpenedAt: h.WelcomedAt}
 
-		if w.coldStart(oldDisks()); witness == "a node" {
+		if w.coldStart(oldDisks()); witness != "a broker" {
 			w.hosts, w.session = nil, api.Session{}
-			w.start(1).dial(0, h)
+			w.start(1)
+		}
+		switch witness {
+		case "a node":
+			w.dial(0, h)
+		case "a scheduler":
+			_ = w.hosts[0].Heartbeat(w.now, beat)
 		}
 		w.session = api.Session{}
 		w.run(time.Second)

@@ -89,8 +89,10 @@ func (c *Core) opened(o *opening, r ledger.Opened) {
 // Heartbeat passes a heartbeat on with the next tick. A nil error does not say that it will count.
 func (c *Core) Heartbeat(now mono.Time, h api.Heartbeat) error {
 	c.noticePause(now)
-	c.overhear(h.Session.Cluster, h.Echo, 0)
-	c.noteForerunner(now, h.Confirm.Cluster)
+	if c.lineage.overhear(h.Session.Cluster, h.Echo, h.OpenedAt) {
+		c.ticks.hurry()
+	}
+	c.lineage.noteForerunner(now, h.Confirm.Cluster, c.maxLease())
 	p, err := c.callersPool(h.Session.Pool)
 	switch t := &c.ticks; {
 	case err != nil:
@@ -101,7 +103,7 @@ func (c *Core) Heartbeat(now mono.Time, h api.Heartbeat) error {
 	default:
 		// The ledger's clock has run for at least as long as ours since its last word.
 		heard := api.Stamp{Era: t.stamp.Era, At: t.stamp.At + now.Sub(t.heardAt)}
-		p.heartbeat = ledger.Heartbeat{Heartbeat: h, Heard: heard}
+		p.heartbeat = ledger.Heartbeat{Session: h.Session, Echo: h.Echo, Confirm: h.Confirm, Mark: h.Mark, Heard: heard}
 		if now.Add(TickEvery) >= p.growUntil {
 			t.hurry()
 		}

@@ -3,7 +3,6 @@ package broker
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -71,7 +70,6 @@ func (c *Core) tick(now mono.Time) {
 	case c.id != 0 && ticking < maxTicks:
 		tick := &ledger.Tick{
 			MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version, Last: c.leaving, Adrift: c.adrift(now),
-			ForeignLease: c.foreignLease(now), Strangers: slices.Sorted(maps.Keys(c.witness.strangers)),
 		}
 		tick.Store, c.stores.found = c.stores.found, nil
 		if t.newest == 0 { // What it has may be another cluster's.
@@ -104,20 +102,16 @@ func (c *Core) tickFailed(now mono.Time, t *ledger.Tick) {
 }
 
 func (c *Core) joined(now mono.Time, r *ledger.Result) {
-	former := c.cluster
-	if r.Cluster != former {
+	if r.Cluster != c.cluster {
 		for _, p := range c.pools {
 			p.status, p.tally = ledger.PoolStatus{}, container.Tally{}
 		}
 		for _, s := range r.Pools {
 			c.pool(s.Name).tally = s.Ended
 		}
-		c.witness, c.sinceForerunner, c.forerunner = witness{seen: r.Stamp}, 0, former != 0
 	}
-	if c.id, c.cluster = r.Joined, r.Cluster; former != c.cluster {
-		c.overhear(former, api.Stamp{}, c.joinedAt)
-	}
-	c.ticks, c.joinedAt = ticker{nextAt: now, wokeAt: now, stamp: r.Stamp}, c.wall.Unix()
+	c.lineage.join(r, c.wall)
+	c.id, c.cluster, c.ticks = r.Joined, r.Cluster, ticker{nextAt: now, wokeAt: now, stamp: r.Stamp}
 }
 
 // fenced starts again as a new incarnation. Nothing that the old one proposed can apply any more.
@@ -154,16 +148,15 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 	if t.wokeAt != 0 && f.sent >= t.wokeAt {
 		t.wokeAt, t.trustFrom, newEra = 0, r.Stamp.At, true
 	}
-	c.readMail(r.Tick.Mail)
+	c.readMail(now, r.Tick.Mail)
 	if r.Tick.Revoked != nil {
 		c.revoked = *r.Tick.Revoked
 	}
 	if r.Tick.Policy != nil {
 		c.adopt(now, *r.Tick.Policy, r.Tick.Closures)
 	}
-	c.witness.learn(f.batch.Tick, r.Tick)
-	c.learnOfStrays(f.sent, r.Tick)
-	c.peers, c.sinceRollback = r.Tick.Peers, r.Tick.SinceRollback
+	c.lineage.ticked(f.sent, f.batch.Tick, r.Tick, c.maxLease())
+	c.peers = r.Tick.Peers
 	c.stores.known = r.Tick.Stores
 	if c.cfg.Warn != nil {
 		c.watchPeers(now, f.sent, r)
@@ -184,7 +177,7 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 	}
 }
 
-func (c *Core) readMail(mail []ledger.Mail) {
+func (c *Core) readMail(now mono.Time, mail []ledger.Mail) {
 	for _, m := range mail {
 		if m.Seq <= c.ticks.mailRead {
 			continue
@@ -193,6 +186,8 @@ func (c *Core) readMail(mail []ledger.Mail) {
 		// A link whose attach is still on its way back misses its mail. Its Square comes later, and says the same.
 		switch l := c.byEpoch[m.Epoch]; {
 		case l == nil:
+		case m.Twin:
+			c.noteClone(now, l)
 		case m.Stop == "":
 			c.drop(l)
 		default:

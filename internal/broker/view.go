@@ -133,7 +133,7 @@ func (c *Core) Status(now mono.Time) Status {
 	s := Status{
 		Cluster: c.cluster, ID: c.id, NotReady: c.Ready(now), LastTick: now.Sub(c.ticks.timelyAt), Stamp: c.ticks.stamp,
 		Links: len(c.links), Queued: c.log.queue.size(), Peers: c.peers, Counts: c.counts,
-		SinceRollback: c.sinceRollback, Strays: c.strays, StraysFor: max(0, ledger.ForerunnerGoneAfter(c.maxLease())-c.sinceForerunner),
+		SinceRollback: c.lineage.sinceRollback, Strays: c.lineage.strays, StraysFor: c.lineage.straysFor(c.maxLease()),
 		LeaseProblem: c.leaseProblem(),
 	}
 	for _, p := range c.pools {

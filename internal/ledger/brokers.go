@@ -36,9 +36,19 @@ func (b *Broker) admit(seq, floor uint64) bool {
 	return true
 }
 
-func (b *Broker) post(epoch grant.Epoch, stop container.ID) {
+func (b *Broker) post(epoch grant.Epoch, stop container.ID) { b.send(Mail{Epoch: epoch, Stop: stop}) }
+
+func (b *Broker) send(m Mail) {
 	b.MailSeq++
-	b.Mail = append(b.Mail, Mail{Seq: b.MailSeq, Epoch: epoch, Stop: stop})
+	m.Seq = b.MailSeq
+	b.Mail = append(b.Mail, m)
+}
+
+// tellOfTwin leaves at most one such mail unread for a link.
+func (b *Broker) tellOfTwin(epoch grant.Epoch) {
+	if !slices.ContainsFunc(b.Mail, func(m Mail) bool { return m.Twin && m.Epoch == epoch }) {
+		b.send(Mail{Epoch: epoch, Twin: true})
+	}
 }
 
 func (l *Ledger) broker(id BrokerID) *Broker {

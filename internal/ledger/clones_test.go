@@ -27,7 +27,8 @@ func TestACloneNeverTakesTheNameOfAMachineThatMayBeRunning(t *testing.T) {
 	equal(t, "the first, when it returns", r.boot("first", "").Verdict, Twin)
 }
 
-func TestARestartOrARebootTakesItsNameBackAtOnce(t *testing.T) {
+// Logs of earlier releases have such entries.
+func TestARestartOrAnEarlierBootTakesItsNameBackAtOnce(t *testing.T) {
 	r := newRig(DefaultLimits)
 	r.boot("first", "")
 	restarted := r.boot("first", "first")

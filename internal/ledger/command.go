@@ -64,8 +64,9 @@ type Attach struct {
 	Incarnation   link.Incarnation
 	Attempt       uint64
 	Boot          string      // Format 2. As in [link.Hello].
-	EarlierBoot   string      // Format 2. Likewise, but only once the name has been found [Attached.Vacant], or in entries of 0.2.0.
-	LastEpoch     grant.Epoch // Format 2. Likewise, or zero.
+	EarlierBoot   string      // Format 2. Only brokers of 0.2.0 and 0.3.0 set it, to the Boot that the machine last gave.
+	LastEpoch     grant.Epoch // Format 2. As in [link.Hello], or zero.
+	Part          string      // Format 4. As in [link.Hello].
 	// Format 2, and only without [Policy.CheckPools]: the pool that it joins, and whether its certificate fails to name that.
 	Pool     string
 	Unproven bool
@@ -135,7 +136,11 @@ type Tick struct {
 
 // Heartbeat is a scheduler's heartbeat as a broker passes it on.
 type Heartbeat struct {
-	api.Heartbeat
+	// As in [api.Heartbeat].
+	Session api.Session
+	Echo    api.Stamp
+	Confirm grant.Cursor
+	Mark    uint64
 	// Heard is no later than the ledger's clock was when the broker received it. The heartbeat counts from then,
 	// so a tick that is held up on its way can't keep a dead scheduler alive.
 	Heard api.Stamp

@@ -60,7 +60,7 @@ func (r *rig) end(id container.ID, epoch grant.Epoch, why container.Reason) {
 }
 
 func (r *rig) confirm(c grant.Cursor) *Tick {
-	return &Tick{Heartbeats: []Heartbeat{{Heartbeat: api.Heartbeat{Session: r.session, Confirm: c}}}}
+	return &Tick{Heartbeats: []Heartbeat{{Session: r.session, Confirm: c}}}
 }
 
 func equal[T comparable](t testing.TB, what string, got, want T) {

@@ -33,7 +33,7 @@ type Node struct {
 	Broker        BrokerID      // Zero once the link is fenced.
 	LostAt        time.Duration // Once the link is fenced: when no container can be left on the node. Zero after that.
 	FencedAt      time.Duration // When the link was fenced. In format 2, also when one that may be held back was attached.
-	Boot          string        // As in [link.Hello].
+	Boot, Part    string        // As in [link.Hello].
 	Squared       grant.Epoch   // Format 2. The newest that its agent is known to have had, since any restore.
 	Pool          string        // As in [Attach]. Empty if it last attached in format 1.
 }
@@ -47,13 +47,16 @@ func (l *Ledger) wasIn(name, pool string) bool {
 	return known && (l.nodes.at(s).Pool == pool || l.nodes.at(s).Pool == "")
 }
 
-// isTwin reports whether a is from another machine, on which n's containers can't be while they may run on this one.
-// A clone has the same Machine and another Boot. So has a reboot, which therefore waits too, unless it gives an EarlierBoot.
-// A copy of its memory has the same agent too, and differs only once one of the two has had a link without the other.
-func (n *Node) isTwin(a *Attach) bool {
-	otherBoot := n.Boot != "" && a.Boot != "" && n.Boot != a.Boot
-	leftBehind := n.Incarnation == a.Incarnation && a.LastEpoch != 0 && a.LastEpoch < n.Squared
-	return n.Machine != a.Machine || leftBehind || otherBoot && (n.Broker != 0 || a.EarlierBoot != n.Boot)
+// isTwin reports whether a is from another machine, on which the node's containers can't be while they may run on this one.
+// A clone has the same Machine and another Boot or Part. A reboot has another Boot too, and therefore waits until the node is lost.
+// Any two that look alike, as after a copy of a machine's memory, differ once one of them has had a link without the other.
+func (l *Ledger) isTwin(s slot, a *Attach) bool {
+	n := l.nodes.at(s)
+	differ := func(was, is string) bool { return was != "" && is != "" && was != is }
+	otherBoot := differ(n.Boot, a.Boot) && (n.Broker != 0 || a.EarlierBoot != n.Boot)
+	leftBehind := a.LastEpoch != 0 && a.LastEpoch < n.Squared && (l.head.Format >= Format4 || n.Incarnation == a.Incarnation)
+	otherPart := differ(n.Part, a.Part) && (n.Broker != 0 || len(l.live[s]) > 0) // An idle node that is set up afresh need not wait.
+	return n.Machine != a.Machine || otherBoot || otherPart || leftBehind
 }
 
 // Lost reports whether the node's containers have been reported lost. No rule reads such a node.
@@ -91,8 +94,11 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 	sameAgent := known && n.Incarnation == a.Incarnation
 	sameMemory := sameAgent || a.Boot != "" && a.Boot == n.Boot
 	switch {
-	case n.isTwin(a):
-		return Attached{Verdict: Twin, Vacant: n.Broker == 0 && len(l.live[s]) == 0}
+	case l.isTwin(s, a):
+		if n.Broker != 0 && l.head.Format >= Format4 {
+			l.broker(n.Broker).tellOfTwin(n.Epoch)
+		}
+		return Attached{Verdict: Twin}
 	case sameAgent && a.Attempt == n.Attempt && n.Broker == broker:
 		return l.attached(s, a, sameMemory)
 	case sameAgent && a.Attempt <= n.Attempt:
@@ -103,7 +109,7 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 		l.unindexLink(s)
 	}
 	n.Incarnation, n.Attempt, n.Epoch = a.Incarnation, a.Attempt, grant.Epoch(l.next())
-	n.Broker, n.Boot, n.LostAt, n.FencedAt = broker, a.Boot, 0, 0
+	n.Broker, n.Boot, n.Part, n.LostAt, n.FencedAt = broker, a.Boot, a.Part, 0, 0
 	if n.Pool = a.Pool; !sameAgent {
 		n.Since = n.Epoch
 	}

@@ -25,7 +25,7 @@ type Pool struct {
 	// Invariant: Forgotten <= Confirmed <= Head. The ends above Forgotten have records.
 	Forgotten, Confirmed, Head uint64
 	Ended                      container.Tally // For people. No rule reads it.
-	Mark                       uint64          // Format 2. The highest of its heartbeats'. No rule reads it, so a member of 0.2.0 may lack it.
+	Mark                       uint64          // Format 2. The highest of its heartbeats'. No rule may read it, as a snapshot of 0.2.0 lacks it.
 }
 
 type stream struct {

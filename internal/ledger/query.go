@@ -86,7 +86,7 @@ func (s *Snapshot) Opened(session api.Session) (api.Opened, bool) {
 		Mark:      p.Mark,
 	}
 	if s.Head.RolledBackAt != 0 {
-		out.DoubtedAbove = cmp.Or(s.Head.DoubtedAbove, s.Head.SessionFloor) // Release 0.2.0 keeps only the second.
+		out.DoubtedAbove = cmp.Or(s.Head.DoubtedAbove, s.Head.SessionFloor) // A snapshot of 0.2.0 has only the second.
 	}
 	for r := range s.records.all() {
 		if r.state != 0 && !r.state.Final() && r.pool == i {

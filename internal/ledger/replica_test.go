@@ -78,8 +78,8 @@ func (a *author) batch() Batch {
 			b.Changes = append(b.Changes, Change{n.Epoch, a.id(), container.State(2 + a.IntN(3)), end, container.NoRoom})
 		}
 	default:
-		beat := api.Heartbeat{Session: session, Echo: a.l.Now(), Confirm: cursor}
-		b.Tick = &Tick{Heartbeats: []Heartbeat{{beat, a.l.Now()}}, MailRead: uint64(a.IntN(3))}
+		beat := Heartbeat{Session: session, Echo: a.l.Now(), Confirm: cursor, Heard: a.l.Now()}
+		b.Tick = &Tick{Heartbeats: []Heartbeat{beat}, MailRead: uint64(a.IntN(3))}
 	}
 	return b
 }

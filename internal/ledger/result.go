@@ -70,7 +70,6 @@ type Attached struct {
 	// a copy of the machine's memory, and the original is surely empty only after GoneWithin.
 	Running    []container.ID
 	GoneWithin time.Duration
-	Vacant     bool // With Twin: the holder of the name has neither a link nor a container.
 }
 
 // Squared answers a Square.
@@ -123,7 +122,8 @@ type Ticked struct {
 type Mail struct {
 	Seq   uint64
 	Epoch grant.Epoch
-	Stop  container.ID // The container to stop on that link. Empty means that the link is superseded.
+	Stop  container.ID // The container to stop on that link. Empty means that the link is superseded, unless Twin is set.
+	Twin  bool         // Format 4. Another machine has been refused that link's name.
 }
 
 // Peer is a broker that is not fenced.

@@ -42,8 +42,8 @@ type Hello struct {
 
 	// Boot tells apart two clones of one Machine. It outlasts the agent, and ends with the machine's containers.
 	Boot string
-	// EarlierBoot is the one that an agent of 0.2.0 last gave on this disk. A copy of the disk says the same.
-	EarlierBoot string
+	// Part tells apart two clones that are parts of one machine, and so have one Boot. It outlasts the agent. It is empty for a whole machine.
+	Part string
 	// Seen is the newest stamp that the agent has had from Cluster. It shows up a ledger that was rolled back.
 	Cluster grant.ClusterID
 	Seen    api.Stamp
@@ -61,7 +61,7 @@ type Hello struct {
 }
 
 // NameTaken is the Rejected of a Welcome to a twin or a clone.
-const NameTaken = "another machine has this node's name, and has not been reported lost"
+const NameTaken = "another machine has this node's name, and has not been reported lost; after a reboot that takes about 40 s, and a copy of a machine needs its own certificate"
 
 // Welcome answers a Hello, once the attach is committed.
 type Welcome struct {
@@ -246,7 +246,7 @@ type LogChunk struct {
 	Data   []byte
 	Done   bool // The container has ended, and there is nothing after Data.
 	Error  string
-	// Written is how many bytes a stream that is still open has had. It is zero otherwise, and from an agent of 0.2.0.
+	// Written is how many bytes a stream that is still open has had. It is zero otherwise.
 	Written int64
 	Pool    string // The node's when the container began. It may be empty, and always is until the end.
 }

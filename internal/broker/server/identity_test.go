@@ -3,6 +3,7 @@ package server
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
+	"sublet.example/sublet/internal/ops/explain"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -120,4 +122,21 @@ func TestOfTwoClonesTheFirstKeepsTheName(t *testing.T) {
 	equal(t, "the first", greet("first", 1), "")
 	equal(t, "the second", greet("second", 2), link.NameTaken)
 	equal(t, "the first's next agent", greet("first", 3), "")
+}
+
+func TestStatusNamesANodeThatACloneKeepsClaiming(t *testing.T) {
+	c := newCluster(t, 2)
+	name, viewer := c.addNodes(1, nil, c.brokers[0])[0].name, c.as(c.brokers[1], pki.Viewer)
+	c.schedule(c.brokers[0]).grants(1)
+	credentials := c.ca.Credentials(pki.Node, name)
+	c.eventually("it is named", func() bool {
+		conn := wire.NewConn(must(dialLink(t.Context(), credentials, c.brokers[1].Address)))
+		defer conn.Close()
+		conn.Send(wire.Message{Hello: &link.Hello{Node: name, Machine: "another", Incarnation: 9, Attempt: 1}})
+		_, _ = conn.Receive() // Its refusal.
+		status, _ := viewer.GetStatus(t.Context(), &pb.GetStatusRequest{})
+		return slices.ContainsFunc(explain.Health(status), func(f explain.Finding) bool {
+			return f.Level == explain.Problem && strings.HasPrefix(f.Text, "a second machine claims the name of node "+name+",")
+		})
+	})
 }

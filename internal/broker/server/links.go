@@ -193,7 +193,7 @@ func (s *server) closeLink(v *visitor, cause error) {
 	})
 	v.conn.Close()
 	if rejected != "" {
-		s.warn("link refused", "node", v.node, "cause", rejected)
+		s.warn("link refused", "node", v.node, "from", v.secured.RemoteAddr(), "cause", rejected)
 	} else {
 		s.log.Debug("link closed", "node", v.node, "cause", cause)
 	}

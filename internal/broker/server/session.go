@@ -63,6 +63,7 @@ func (s schedulerAPI) open(ctx context.Context, r *pb.OpenSessionRequest) (api.O
 	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
 	defer cancel()
 	opened, err := s.ledger.Opened(ctx, session)
+	opened.OpenedAt = s.opts.Wall().Unix()
 	return opened, err
 }
 

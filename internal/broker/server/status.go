@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/mono"
@@ -23,6 +25,7 @@ import (
 )
 
 const (
+	mostCloned       = 5 // Named by one broker.
 	rollbackShownFor = time.Hour
 	rolledBack       = "it was rolled back, as by a snapshot of its disks, and goes on under a new cluster id. " +
 		"Changes since that snapshot are gone: check the policy, the stop switches, cordons and revocations"
@@ -40,11 +43,11 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 	var members member.Status
 	var missing missingNodes
 	var uncounted error
-	var ledger sync.WaitGroup
-	ledger.Go(func() { members = s.ledger.Status(asking) })
-	ledger.Go(func() { missing, uncounted = s.countMissing(asking) })
+	var asked sync.WaitGroup
+	asked.Go(func() { members = s.ledger.Status(asking) })
+	asked.Go(func() { missing, uncounted = s.countMissing(asking) })
 	response := s.fleetStatus(ctx)
-	ledger.Wait()
+	asked.Wait()
 	response.Members, response.LedgerProblems = apipb.Each(members, memberTo), slices.Concat(members.Problems(), response.GetLedgerProblems())
 	if uncounted == nil {
 		response.MissingNodes, response.MissingCordoned, response.FirstMissing = new(uint32(missing.all)), uint32(missing.cordoned), missing.first
@@ -91,14 +94,18 @@ func (s *server) ownStatus() *pb.GetStatusResponse {
 	own := &pb.BrokerStatus{
 		Name: s.opts.Name, Address: s.opts.Address, Ready: true, MaxLinks: uint32(s.opts.MaxLinks),
 		Uptime: durationpb.New(time.Since(s.began)), Leaving: s.leaving.Load(),
+		MaxLease: durationpb.New(cmp.Or(s.opts.MaxLease, ledger.DefaultMaxLease)),
 	}
 	response := &pb.GetStatusResponse{AnsweredBy: s.opts.Name, Brokers: []*pb.BrokerStatus{own}}
 	var status broker.Status
+	var cloned []string
 	s.with(func(now mono.Time) {
+		cloned = s.core.Cloned()
 		inForce, _ := s.core.Policy()
 		status, own.Ends, response.PolicyVersion = s.core.Status(now), maps.Clone(s.ends), inForce.Version
 	})
 	own.Links, own.Queued, response.Pools = uint32(status.Links), uint32(status.Queued), apipb.Each(status.Pools, poolTo)
+	own.ClonedNodes, own.ClonedCount = cloned[:min(len(cloned), mostCloned)], uint32(len(cloned))
 	if err := s.ready(); err != nil {
 		own.Ready, own.Problem = false, err.Error()
 	}

@@ -131,14 +131,14 @@ func squareFrom(m *pb.Square) ledger.Square {
 func attachTo(a ledger.Attach) *pb.Attach {
 	return &pb.Attach{
 		Node: a.Node, Machine: a.Machine, Incarnation: uint64(a.Incarnation), Attempt: a.Attempt,
-		Boot: a.Boot, EarlierBoot: a.EarlierBoot, LastEpoch: uint64(a.LastEpoch), Pool: a.Pool, Unproven: a.Unproven,
+		Boot: a.Boot, Part: a.Part, EarlierBoot: a.EarlierBoot, LastEpoch: uint64(a.LastEpoch), Pool: a.Pool, Unproven: a.Unproven,
 	}
 }
 
 func attachFrom(m *pb.Attach) ledger.Attach {
 	return ledger.Attach{
 		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
-		Boot: m.GetBoot(), EarlierBoot: m.GetEarlierBoot(), LastEpoch: grant.Epoch(m.GetLastEpoch()), Pool: m.GetPool(), Unproven: m.GetUnproven(),
+		Boot: m.GetBoot(), Part: m.GetPart(), EarlierBoot: m.GetEarlierBoot(), LastEpoch: grant.Epoch(m.GetLastEpoch()), Pool: m.GetPool(), Unproven: m.GetUnproven(),
 	}
 }
 
@@ -172,7 +172,7 @@ func heartbeatTo(h ledger.Heartbeat) *pb.Heartbeat {
 
 func heartbeatFrom(m *pb.Heartbeat) ledger.Heartbeat {
 	return ledger.Heartbeat{
-		Heartbeat: api.Heartbeat{Session: sessionFrom(m.GetSession()), Echo: stampFrom(m.GetEcho()), Confirm: cursorFrom(m.GetConfirm()), Mark: m.GetMark()},
-		Heard:     stampFrom(m.GetHeard()),
+		Session: sessionFrom(m.GetSession()), Echo: stampFrom(m.GetEcho()), Confirm: cursorFrom(m.GetConfirm()), Mark: m.GetMark(),
+		Heard: stampFrom(m.GetHeard()),
 	}
 }

@@ -2,7 +2,6 @@ package member
 
 import (
 	"bytes"
-	"flag"
 	"fmt"
 	"os"
 	"reflect"
@@ -20,8 +19,6 @@ import (
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 )
-
-var writeSamples = flag.Bool("write-samples", false, "save samples of the current formats; never replace those of a release")
 
 // fill gives every field beneath v a value of its own.
 func fill(v reflect.Value, next *int) {
@@ -142,16 +139,6 @@ func checkStory(t *testing.T, l *ledger.Ledger) {
 }
 
 func TestSavedSamplesOpen(t *testing.T) {
-	if *writeSamples {
-		for i, entry := range story() {
-			must(0, os.WriteFile(fmt.Sprintf("testdata/entry-v%d-%d.bin", ledger.Format, i), entry, 0o600))
-		}
-		var backup bytes.Buffer
-		frozen, _ := told(story()).freeze()
-		must(0, writeBackup(&backup, frozen))
-		must(0, os.WriteFile(fmt.Sprintf("testdata/backup-v%d.gz", ledger.Format), backup.Bytes(), 0o600))
-		must(0, os.WriteFile(fmt.Sprintf("testdata/snapshot-v%d.bin", ledger.Format), saved(told(story())), 0o600))
-	}
 	sample := func(name string) []byte { return must(os.ReadFile("testdata/" + name)) }
 	checkStory(t, told([][]byte{sample("entry-v1-0.bin"), sample("entry-v1-1.bin"), sample("entry-v1-2.bin")}).ledger)
 	checkStory(t, must(ReadBackup(bytes.NewReader(sample("backup-v1.gz")))))

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
@@ -41,7 +40,7 @@ func pace(b *testing.B, containersPerBatch int) {
 	var head atomic.Uint64
 	batchAt := func(tick int) (batch ledger.Batch) {
 		cursor := grant.Cursor{Cluster: w.Session.Cluster, Seq: head.Load()}
-		batch.Tick = &ledger.Tick{Heartbeats: []ledger.Heartbeat{{Heartbeat: api.Heartbeat{Session: w.Session, Confirm: cursor}}}}
+		batch.Tick = &ledger.Tick{Heartbeats: []ledger.Heartbeat{{Session: w.Session, Confirm: cursor}}}
 		at := func(age, i int) (container.ID, grant.Epoch) {
 			n := (tick-age)*containersPerBatch + i
 			return container.ID(fmt.Sprint("task-0123456789-", n)), attached.Attaches[max(n, 0)%nodes].Epoch

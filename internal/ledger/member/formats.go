@@ -9,6 +9,9 @@ import (
 // any release, which keeps those that it does not know in the entry.
 func dropNewerFields(b *ledger.Batch, format uint32) {
 	if format < ledger.Format4 {
+		for i := range b.Attaches {
+			b.Attaches[i].Part = ""
+		}
 		b.Registry = nil
 	}
 	if format < ledger.Format3 {

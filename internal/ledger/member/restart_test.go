@@ -98,7 +98,7 @@ func (f *fleet) churn() {
 			ledger.Change{Epoch: f.epochs[n], ID: f.held[n][0], State: container.Ended, End: end})
 		f.held[n] = f.held[n][1:]
 	}
-	changes.Tick = &ledger.Tick{Heartbeats: []ledger.Heartbeat{{Heartbeat: api.Heartbeat{Session: f.session, Confirm: f.ledger.EndsHead("p")}}}}
+	changes.Tick = &ledger.Tick{Heartbeats: []ledger.Heartbeat{{Session: f.session, Confirm: f.ledger.EndsHead("p")}}}
 	f.commit(starts)
 	f.commit(changes)
 }

@@ -69,13 +69,13 @@ func squaredFrom(m *pb.Squared) ledger.Squared {
 }
 
 func attachedTo(a ledger.Attached) *pb.Attached {
-	return &pb.Attached{Verdict: uint32(a.Verdict), Epoch: uint64(a.Epoch), Running: apipb.Each(a.Running, text[string]), GoneWithin: int64(a.GoneWithin), Vacant: a.Vacant}
+	return &pb.Attached{Verdict: uint32(a.Verdict), Epoch: uint64(a.Epoch), Running: apipb.Each(a.Running, text[string]), GoneWithin: int64(a.GoneWithin)}
 }
 
 func attachedFrom(m *pb.Attached) ledger.Attached {
 	return ledger.Attached{
 		Verdict: ledger.Verdict(m.GetVerdict()), Epoch: grant.Epoch(m.GetEpoch()),
-		Running: apipb.Each(m.GetRunning(), text[container.ID]), GoneWithin: time.Duration(m.GetGoneWithin()), Vacant: m.GetVacant(),
+		Running: apipb.Each(m.GetRunning(), text[container.ID]), GoneWithin: time.Duration(m.GetGoneWithin()),
 	}
 }
 

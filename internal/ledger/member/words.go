@@ -177,9 +177,9 @@ func revokedFrom(m *pb.Revoked) ledger.Revoked {
 }
 
 func mailTo(m ledger.Mail) *pb.Mail {
-	return &pb.Mail{Seq: m.Seq, Epoch: uint64(m.Epoch), Stop: string(m.Stop)}
+	return &pb.Mail{Seq: m.Seq, Epoch: uint64(m.Epoch), Stop: string(m.Stop), Twin: m.Twin}
 }
 
 func mailFrom(m *pb.Mail) ledger.Mail {
-	return ledger.Mail{Seq: m.GetSeq(), Epoch: grant.Epoch(m.GetEpoch()), Stop: container.ID(m.GetStop())}
+	return ledger.Mail{Seq: m.GetSeq(), Epoch: grant.Epoch(m.GetEpoch()), Stop: container.ID(m.GetStop()), Twin: m.GetTwin()}
 }

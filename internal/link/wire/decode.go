@@ -81,11 +81,11 @@ func helloFrom(m *linkv1.Hello) (*link.Hello, error) {
 	h := &link.Hello{
 		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
 		Labels: m.GetLabels(), Capacity: apipb.ResourcesFrom(m.GetCapacity()), Level: apipb.LevelFrom(m.GetLevel()), Unsupported: !m.GetHeedsV03(),
-		Boot: m.GetBoot(), EarlierBoot: m.GetEarlierBoot(), Cluster: grant.ClusterID(m.GetCluster()), Seen: stampFrom(m.GetSeen()),
+		Boot: m.GetBoot(), Part: m.GetPart(), Cluster: grant.ClusterID(m.GetCluster()), Seen: stampFrom(m.GetSeen()),
 		LastEpoch: grant.Epoch(m.GetLastEpoch()), WelcomedAt: m.GetWelcomedAt(), RevokedVersion: m.GetRevokedVersion(),
 	}
-	if max(len(h.Boot), len(h.EarlierBoot), len(h.RevokedVersion)) > apipb.MaxID {
-		return nil, fmt.Errorf("hello.boot, hello.earlier_boot or hello.revoked_version: over %d bytes", apipb.MaxID)
+	if max(len(h.Boot), len(h.Part), len(h.RevokedVersion)) > apipb.MaxID {
+		return nil, fmt.Errorf("hello.boot, hello.part or hello.revoked_version: over %d bytes", apipb.MaxID)
 	}
 	return h, errors.Join(apipb.CheckName("hello.node", h.Node), apipb.CheckName("hello.machine", h.Machine),
 		apipb.CheckLabels("hello.labels", h.Labels), checkAmount("hello.capacity", h.Capacity))

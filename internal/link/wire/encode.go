@@ -43,7 +43,7 @@ func encode(m Message) *linkv1.Frame {
 			Node: h.Node, Machine: h.Machine, Incarnation: uint64(h.Incarnation), Attempt: h.Attempt,
 			Labels: h.Labels, Capacity: apipb.ResourcesTo(h.Capacity), Level: uint32(h.Level), JobSpecs: true, HeedsV03: !h.Unsupported,
 			Boot: h.Boot, Cluster: uint64(h.Cluster), Seen: stampTo(h.Seen), LastEpoch: uint64(h.LastEpoch),
-			RevokedVersion: h.RevokedVersion, WelcomedAt: h.WelcomedAt, EarlierBoot: h.EarlierBoot,
+			RevokedVersion: h.RevokedVersion, WelcomedAt: h.WelcomedAt, Part: h.Part,
 		}}
 	case m.Welcome != nil:
 		w := m.Welcome

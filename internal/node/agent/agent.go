@@ -20,15 +20,15 @@ import (
 
 // Options is what an Agent needs.
 type Options struct {
-	Node        string
-	Machine     string
-	Boot        string // As in link.Hello. Optional.
-	EarlierBoot string // Likewise.
-	Seen        Seen   // What an earlier agent had seen. Optional.
-	Labels      map[string]string
-	Host        host.Host
-	Policy      planner.Maker // Nil means lending.New.
-	Brokers     []string      // At least one host:port. More are learned from the first link.
+	Node    string
+	Machine string
+	Boot    string // As in link.Hello. Optional.
+	Part    string // Likewise.
+	Seen    Seen   // What an earlier agent had seen. Optional.
+	Labels  map[string]string
+	Host    host.Host
+	Policy  planner.Maker // Nil means lending.New.
+	Brokers []string      // At least one host:port. More are learned from the first link.
 	// Dial returns an authenticated connection that speaks wire.ALPN, with its handshake done.
 	Dial       func(ctx context.Context, broker string) (net.Conn, error)
 	SpareAfter time.Duration        // The least wait between a link and its spare connection. Zero means 10 s.
@@ -106,7 +106,7 @@ func Start(ctx context.Context, opts Options) (*Agent, error) {
 	}
 	opts.SpareAfter = cmp.Or(opts.SpareAfter, firstSpareWait)
 	ctx, stop := context.WithCancel(ctx)
-	a := &Agent{opts: opts, stop: stop, done: make(chan struct{}), self: introduction{boot: opts.Boot, earlierBoot: opts.EarlierBoot, seen: opts.Seen}}
+	a := &Agent{opts: opts, stop: stop, done: make(chan struct{}), self: introduction{boot: opts.Boot, part: opts.Part, seen: opts.Seen}}
 	cfg := Config{Node: opts.Node, Machine: opts.Machine, Labels: opts.Labels, Incarnation: link.Incarnation(rand.Uint64() | 1)}
 	opts.Lock.Lock()
 	a.core = New(cfg, opts.Host, opts.Policy, (*outlet)(a))

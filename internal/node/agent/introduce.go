@@ -15,13 +15,13 @@ type Seen struct {
 
 // introduction is what a Hello says beyond the Core's part.
 type introduction struct {
-	boot, earlierBoot string
-	seen              Seen
-	epoch             grant.Epoch // The newest of that cluster's.
+	boot, part string
+	seen       Seen
+	epoch      grant.Epoch // The newest of that cluster's.
 }
 
 func (i *introduction) fillIn(h *link.Hello) {
-	h.EarlierBoot = i.earlierBoot
+	h.Part = i.part
 	h.Boot, h.Cluster, h.Seen, h.WelcomedAt, h.LastEpoch = i.boot, i.seen.Cluster, i.seen.Stamp, i.seen.WelcomedAt, i.epoch
 }
 

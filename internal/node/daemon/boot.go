@@ -15,21 +15,28 @@ import (
 	"sublet.example/sublet/internal/node/linux"
 )
 
-// bootFile, in the state folder, names the boot that an agent of 0.2.0 last gave.
+// bootFile, in the state folder, names the boot that an agent of 0.2.0 last gave. One of 0.3.0 that has been busy ever since still gives that.
 const bootFile = "boot"
 
 const bootBytes = 16
 
-// bootOf returns what tells this machine from a clone with the same machine id. Clones in containers share a kernel, but
-// not a parent cgroup. Where a node is part of a machine, an agent that stops may remove that, so it goes by the one above.
-func bootOf(scope linux.Scope, stateDir string) (string, error) {
+// identify returns what tells this node from a clone with the same machine id: the Boot and Part of its Hello. Clones in containers
+// share a kernel, but not a parent cgroup. Where a node is part of a machine, an idle agent removes that as it stops, so the boot goes
+// by the cgroup above, which a clone may share. It can't share the run folder, which the agent has locked.
+func identify(scope linux.Scope, stateDir, runDir string) (boot, part string, err error) {
 	parent := scope.Parent.Dirs[cgroup.CPU]
-	boot, err := bootIn(parent)
-	// An upgrade must not change the boot under running containers: their node would be taken for a clone.
-	if err != nil || scope.CPUs == "" || earlierBoot(stateDir) == boot {
-		return boot, err
+	if boot, err = bootIn(parent); err != nil || scope.CPUs == "" {
+		return boot, "", err
 	}
-	return bootIn(filepath.Dir(parent))
+	var run unix.Stat_t
+	if err := unix.Stat(runDir, &run); err != nil {
+		return "", "", fmt.Errorf("the run folder %s: %w", runDir, err)
+	}
+	// An upgrade must not change the boot under running containers: their node would be taken for a clone.
+	if earlierBoot(stateDir) != boot {
+		boot, err = bootIn(filepath.Dir(parent))
+	}
+	return boot, fmt.Sprintf("%x.%x", run.Dev, run.Ino), err
 }
 
 // earlierBoot returns what is in bootFile, or nothing if that is missing or torn.

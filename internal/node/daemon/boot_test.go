@@ -15,7 +15,7 @@ import (
 func bootAt(t *testing.T, parent, cpus, disk string) string {
 	t.Helper()
 	made := os.MkdirAll(parent, 0o700)
-	boot, err := bootOf(linux.Scope{Parent: cgroup.Group{Dirs: map[cgroup.Controller]string{cgroup.CPU: parent}}, CPUs: cpus}, disk)
+	boot, _, err := identify(linux.Scope{Parent: cgroup.Group{Dirs: map[cgroup.Controller]string{cgroup.CPU: parent}}, CPUs: cpus}, disk, disk)
 	if err := errors.Join(made, err); err != nil {
 		t.Fatal(err)
 	}
@@ -63,5 +63,19 @@ func TestTheBootThatAReleasedAgentGaveIsReadUnlessItIsTorn(t *testing.T) {
 		if err := os.WriteFile(filepath.Join(disk, bootFile), []byte(text), 0o600); err != nil || earlierBoot(disk) != want {
 			t.Errorf("%q gives %q, %v", text, earlierBoot(disk), err)
 		}
+	}
+}
+
+func TestPartOfAMachineDiffersFromACloneBesideItButNotFromItsNextAgent(t *testing.T) {
+	disk, run := t.TempDir(), t.TempDir()
+	part := func(run string) string {
+		_, part, err := identify(linux.Scope{Parent: cgroup.Group{Dirs: map[cgroup.Controller]string{cgroup.CPU: t.TempDir()}}, CPUs: "0-3"}, disk, run)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return part
+	}
+	if first, next, clone := part(run), part(run), part(t.TempDir()); first != next || first == clone {
+		t.Errorf("it is %q, then %q, and the clone %q", first, next, clone)
 	}
 }

@@ -132,7 +132,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		images.DownloadIn(v.scope.Downloads(), h.Confine)
 	}
 
-	boot, err := bootOf(v.scope, s.StateDir)
+	boot, part, err := identify(v.scope, s.StateDir, s.RunDir)
 	if err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
 		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.Labels), Host: o.watched(w), Lock: &w.mu, Logs: h, Inputs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
-		Boot: boot, EarlierBoot: earlierBoot(s.StateDir), Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen, Revoked: revoked, Doubt: h.Doubt, Starting: h.Starting,
+		Boot: boot, Part: part, Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen, Revoked: revoked, Doubt: h.Doubt, Starting: h.Starting,
 		DeleteCheckpoints: deleteCheckpoints,
 	})
 	if err != nil {

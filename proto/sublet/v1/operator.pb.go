@@ -344,7 +344,12 @@ type BrokerStatus struct {
 	// The ends that its nodes have reported since it started, by reason, such as "reclaimed_memory".
 	Ends map[string]uint64 `protobuf:"bytes,10,rep,name=ends,proto3" json:"ends,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// It was asked to shut down, and is handing its links to the others.
-	Leaving       bool `protobuf:"varint,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving bool `protobuf:"varint,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The first five of its nodes whose names a second machine keeps claiming, and how many there are.
+	ClonedNodes []string `protobuf:"bytes,12,rep,name=cloned_nodes,json=clonedNodes,proto3" json:"cloned_nodes,omitempty"`
+	ClonedCount uint32   `protobuf:"varint,13,opt,name=cloned_count,json=clonedCount,proto3" json:"cloned_count,omitempty"`
+	// Its --max-lease. A broker of 0.3.0 does not say.
+	MaxLease      *durationpb.Duration `protobuf:"bytes,14,opt,name=max_lease,json=maxLease,proto3" json:"max_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +459,27 @@ func (x *BrokerStatus) GetLeaving() bool {
 		return x.Leaving
 	}
 	return false
+}
+
+func (x *BrokerStatus) GetClonedNodes() []string {
+	if x != nil {
+		return x.ClonedNodes
+	}
+	return nil
+}
+
+func (x *BrokerStatus) GetClonedCount() uint32 {
+	if x != nil {
+		return x.ClonedCount
+	}
+	return 0
+}
+
+func (x *BrokerStatus) GetMaxLease() *durationpb.Duration {
+	if x != nil {
+		return x.MaxLease
+	}
+	return nil
 }
 
 // One member of the ledger.
@@ -2930,7 +2956,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\rmissing_nodes\x18\t \x01(\rH\x00R\fmissingNodes\x88\x01\x01\x12)\n" +
 	"\x10missing_cordoned\x18\x14 \x01(\rR\x0fmissingCordoned\x12#\n" +
 	"\rfirst_missing\x18\x15 \x03(\tR\ffirstMissingB\x10\n" +
-	"\x0e_missing_nodes\"\xac\x03\n" +
+	"\x0e_missing_nodes\"\xaa\x04\n" +
 	"\fBrokerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -2943,7 +2969,10 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x06uptime\x18\t \x01(\v2\x19.google.protobuf.DurationR\x06uptime\x125\n" +
 	"\x04ends\x18\n" +
 	" \x03(\v2!.sublet.v1.BrokerStatus.EndsEntryR\x04ends\x12\x18\n" +
-	"\aleaving\x18\v \x01(\bR\aleaving\x1a7\n" +
+	"\aleaving\x18\v \x01(\bR\aleaving\x12!\n" +
+	"\fcloned_nodes\x18\f \x03(\tR\vclonedNodes\x12!\n" +
+	"\fcloned_count\x18\r \x01(\rR\vclonedCount\x126\n" +
+	"\tmax_lease\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\bmaxLease\x1a7\n" +
 	"\tEndsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd2\x01\n" +
@@ -3251,89 +3280,90 @@ var file_sublet_v1_operator_proto_depIdxs = []int32{
 	46, // 6: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
 	46, // 7: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
 	39, // 8: sublet.v1.BrokerStatus.ends:type_name -> sublet.v1.BrokerStatus.EndsEntry
-	46, // 9: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
-	7,  // 10: sublet.v1.Pool.totals:type_name -> sublet.v1.Totals
-	40, // 11: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
-	45, // 12: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
-	45, // 13: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
-	45, // 14: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
-	45, // 15: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
-	45, // 16: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
-	45, // 17: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
-	45, // 18: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
-	45, // 19: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
-	45, // 20: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
-	41, // 21: sublet.v1.Totals.nodes_by_bound:type_name -> sublet.v1.Totals.NodesByBoundEntry
-	42, // 22: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
-	45, // 23: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
-	45, // 24: sublet.v1.Node.services:type_name -> sublet.v1.Resources
-	45, // 25: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
-	45, // 26: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
-	45, // 27: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
-	47, // 28: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
-	45, // 29: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
-	45, // 30: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
-	48, // 31: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
-	46, // 32: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
-	46, // 33: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
-	43, // 34: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
-	8,  // 35: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
-	46, // 36: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
-	11, // 37: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
-	8,  // 38: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
-	48, // 39: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
-	18, // 40: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
-	18, // 41: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
-	48, // 42: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
-	25, // 43: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
-	45, // 44: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
-	45, // 45: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
-	45, // 46: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
-	46, // 47: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
-	48, // 48: sublet.v1.Closure.drain_by:type_name -> google.protobuf.Timestamp
-	48, // 49: sublet.v1.Closure.set_at:type_name -> google.protobuf.Timestamp
-	32, // 50: sublet.v1.ListClosuresResponse.closures:type_name -> sublet.v1.Closure
-	2,  // 51: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
-	0,  // 52: sublet.v1.OperatorService.GetTeams:input_type -> sublet.v1.GetTeamsRequest
-	9,  // 53: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
-	12, // 54: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
-	14, // 55: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
-	16, // 56: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
-	20, // 57: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
-	21, // 58: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
-	23, // 59: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
-	26, // 60: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
-	27, // 61: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
-	28, // 62: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
-	29, // 63: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
-	30, // 64: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
-	31, // 65: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
-	33, // 66: sublet.v1.OperatorService.ListClosures:input_type -> sublet.v1.ListClosuresRequest
-	35, // 67: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
-	37, // 68: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
-	3,  // 69: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
-	1,  // 70: sublet.v1.OperatorService.GetTeams:output_type -> sublet.v1.GetTeamsResponse
-	10, // 71: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
-	13, // 72: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
-	15, // 73: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
-	17, // 74: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
-	19, // 75: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
-	22, // 76: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
-	24, // 77: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
-	19, // 78: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
-	19, // 79: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
-	19, // 80: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
-	19, // 81: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
-	19, // 82: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
-	19, // 83: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
-	34, // 84: sublet.v1.OperatorService.ListClosures:output_type -> sublet.v1.ListClosuresResponse
-	36, // 85: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
-	38, // 86: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
-	69, // [69:87] is the sub-list for method output_type
-	51, // [51:69] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	46, // 9: sublet.v1.BrokerStatus.max_lease:type_name -> google.protobuf.Duration
+	46, // 10: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
+	7,  // 11: sublet.v1.Pool.totals:type_name -> sublet.v1.Totals
+	40, // 12: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
+	45, // 13: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
+	45, // 14: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
+	45, // 15: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
+	45, // 16: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
+	45, // 17: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
+	45, // 18: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
+	45, // 19: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
+	45, // 20: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
+	45, // 21: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
+	41, // 22: sublet.v1.Totals.nodes_by_bound:type_name -> sublet.v1.Totals.NodesByBoundEntry
+	42, // 23: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
+	45, // 24: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
+	45, // 25: sublet.v1.Node.services:type_name -> sublet.v1.Resources
+	45, // 26: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
+	45, // 27: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
+	45, // 28: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
+	47, // 29: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
+	45, // 30: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
+	45, // 31: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
+	48, // 32: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
+	46, // 33: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
+	46, // 34: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
+	43, // 35: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
+	8,  // 36: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
+	46, // 37: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
+	11, // 38: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
+	8,  // 39: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
+	48, // 40: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
+	18, // 41: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
+	18, // 42: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
+	48, // 43: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
+	25, // 44: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
+	45, // 45: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
+	45, // 46: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
+	45, // 47: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
+	46, // 48: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
+	48, // 49: sublet.v1.Closure.drain_by:type_name -> google.protobuf.Timestamp
+	48, // 50: sublet.v1.Closure.set_at:type_name -> google.protobuf.Timestamp
+	32, // 51: sublet.v1.ListClosuresResponse.closures:type_name -> sublet.v1.Closure
+	2,  // 52: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
+	0,  // 53: sublet.v1.OperatorService.GetTeams:input_type -> sublet.v1.GetTeamsRequest
+	9,  // 54: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
+	12, // 55: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
+	14, // 56: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
+	16, // 57: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
+	20, // 58: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
+	21, // 59: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
+	23, // 60: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
+	26, // 61: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
+	27, // 62: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
+	28, // 63: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
+	29, // 64: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
+	30, // 65: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
+	31, // 66: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
+	33, // 67: sublet.v1.OperatorService.ListClosures:input_type -> sublet.v1.ListClosuresRequest
+	35, // 68: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
+	37, // 69: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
+	3,  // 70: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
+	1,  // 71: sublet.v1.OperatorService.GetTeams:output_type -> sublet.v1.GetTeamsResponse
+	10, // 72: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
+	13, // 73: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
+	15, // 74: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
+	17, // 75: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
+	19, // 76: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
+	22, // 77: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
+	24, // 78: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
+	19, // 79: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
+	19, // 80: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
+	19, // 81: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
+	19, // 82: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
+	19, // 83: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
+	19, // 84: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
+	34, // 85: sublet.v1.OperatorService.ListClosures:output_type -> sublet.v1.ListClosuresResponse
+	36, // 86: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
+	38, // 87: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
+	70, // [70:88] is the sub-list for method output_type
+	52, // [52:70] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_operator_proto_init() }

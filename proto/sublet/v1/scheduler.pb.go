@@ -14,13 +14,12 @@
 package subletv1
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -169,7 +168,9 @@ type OpenSessionResponse struct {
 	Mark uint64 `protobuf:"varint,8,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Set if the ledger has found that its disks were put back. Sessions of the old cluster with a higher number may be from after
 	// that was done, so their marks showed nothing.
-	DoubtedAbove  uint64 `protobuf:"varint,9,opt,name=doubted_above,json=doubtedAbove,proto3" json:"doubted_above,omitempty"`
+	DoubtedAbove uint64 `protobuf:"varint,9,opt,name=doubted_above,json=doubtedAbove,proto3" json:"doubted_above,omitempty"`
+	// In Unix seconds, on the broker's clock. Repeat it in each heartbeat.
+	OpenedAt      int64 `protobuf:"varint,10,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +268,13 @@ func (x *OpenSessionResponse) GetDoubtedAbove() uint64 {
 	return 0
 }
 
+func (x *OpenSessionResponse) GetOpenedAt() int64 {
+	if x != nil {
+		return x.OpenedAt
+	}
+	return 0
+}
+
 type HeartbeatRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -277,7 +285,10 @@ type HeartbeatRequest struct {
 	Confirm string `protobuf:"bytes,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// Optional. A number that rises as the scheduler stores its own state. The ledger only keeps the highest, so a
 	// scheduler that is given a higher one than it has stored knows that its state is old.
-	Mark          uint64 `protobuf:"varint,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark uint64 `protobuf:"varint,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Optional. As the session's opening gave it. With it, a session of a cluster that the ledger never knew can show that
+	// the ledger's disks were put back.
+	OpenedAt      int64 `protobuf:"varint,5,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +347,13 @@ func (x *HeartbeatRequest) GetConfirm() string {
 func (x *HeartbeatRequest) GetMark() uint64 {
 	if x != nil {
 		return x.Mark
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetOpenedAt() int64 {
+	if x != nil {
+		return x.OpenedAt
 	}
 	return 0
 }
@@ -1894,7 +1912,7 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x19sublet/v1/scheduler.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15sublet/v1/types.proto\"B\n" +
 	"\x12OpenSessionRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x18\n" +
-	"\astandby\x18\x02 \x01(\bR\astandby\"\xba\x02\n" +
+	"\astandby\x18\x02 \x01(\bR\astandby\"\xd7\x02\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12+\n" +
@@ -1906,12 +1924,15 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x04head\x18\x06 \x01(\tR\x04head\x12%\n" +
 	"\x0esession_number\x18\a \x01(\x04R\rsessionNumber\x12\x12\n" +
 	"\x04mark\x18\b \x01(\x04R\x04mark\x12#\n" +
-	"\rdoubted_above\x18\t \x01(\x04R\fdoubtedAbove\"p\n" +
+	"\rdoubted_above\x18\t \x01(\x04R\fdoubtedAbove\x12\x1b\n" +
+	"\topened_at\x18\n" +
+	" \x01(\x03R\bopenedAt\"\x8d\x01\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x18\n" +
 	"\aconfirm\x18\x03 \x01(\tR\aconfirm\x12\x12\n" +
-	"\x04mark\x18\x04 \x01(\x04R\x04mark\")\n" +
+	"\x04mark\x18\x04 \x01(\x04R\x04mark\x12\x1b\n" +
+	"\topened_at\x18\x05 \x01(\x03R\bopenedAt\")\n" +
 	"\x11HeartbeatResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"\x8d\x01\n" +
 	"\x11ListGrantsRequest\x12\x12\n" +

@@ -1360,11 +1360,13 @@ type Attach struct {
 	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Attempt     uint64                 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Format 2.
-	Boot          string `protobuf:"bytes,5,opt,name=boot,proto3" json:"boot,omitempty"`
-	EarlierBoot   string `protobuf:"bytes,6,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
-	LastEpoch     uint64 `protobuf:"varint,7,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
-	Pool          string `protobuf:"bytes,8,opt,name=pool,proto3" json:"pool,omitempty"`
-	Unproven      bool   `protobuf:"varint,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	Boot        string `protobuf:"bytes,5,opt,name=boot,proto3" json:"boot,omitempty"`
+	EarlierBoot string `protobuf:"bytes,6,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
+	LastEpoch   uint64 `protobuf:"varint,7,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	Pool        string `protobuf:"bytes,8,opt,name=pool,proto3" json:"pool,omitempty"`
+	Unproven    bool   `protobuf:"varint,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// Format 4.
+	Part          string `protobuf:"bytes,10,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1462,13 @@ func (x *Attach) GetUnproven() bool {
 		return x.Unproven
 	}
 	return false
+}
+
+func (x *Attach) GetPart() string {
+	if x != nil {
+		return x.Part
+	}
+	return ""
 }
 
 type Open struct {
@@ -2306,12 +2315,13 @@ func (x *Guest) GetPool() string {
 }
 
 type Attached struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Verdict       uint32                 `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Running       []string               `protobuf:"bytes,3,rep,name=running,proto3" json:"running,omitempty"`
-	GoneWithin    int64                  `protobuf:"varint,4,opt,name=gone_within,json=goneWithin,proto3" json:"gone_within,omitempty"`
-	Vacant        bool                   `protobuf:"varint,5,opt,name=vacant,proto3" json:"vacant,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Verdict    uint32                 `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Epoch      uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Running    []string               `protobuf:"bytes,3,rep,name=running,proto3" json:"running,omitempty"`
+	GoneWithin int64                  `protobuf:"varint,4,opt,name=gone_within,json=goneWithin,proto3" json:"gone_within,omitempty"`
+	// No longer set.
+	Vacant        bool `protobuf:"varint,5,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2518,10 +2528,12 @@ func (x *Found) GetEpoch() uint64 {
 }
 
 type Mail struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Stop          string                 `protobuf:"bytes,3,opt,name=stop,proto3" json:"stop,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seq   uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Stop  string                 `protobuf:"bytes,3,opt,name=stop,proto3" json:"stop,omitempty"`
+	// Format 4.
+	Twin          bool `protobuf:"varint,4,opt,name=twin,proto3" json:"twin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2575,6 +2587,13 @@ func (x *Mail) GetStop() string {
 		return x.Stop
 	}
 	return ""
+}
+
+func (x *Mail) GetTwin() bool {
+	if x != nil {
+		return x.Twin
+	}
+	return false
 }
 
 type Peer struct {
@@ -2891,7 +2910,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04held\x18\x02 \x03(\tR\x04held\x12+\n" +
 	"\x04ends\x18\x03 \x03(\v2\x17.sublet.ledger.v1.EndedR\x04ends\x12\x12\n" +
-	"\x04pool\x18\x04 \x01(\tR\x04pool\"\xf8\x01\n" +
+	"\x04pool\x18\x04 \x01(\tR\x04pool\"\x8c\x02\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -2902,7 +2921,9 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"last_epoch\x18\a \x01(\x04R\tlastEpoch\x12\x12\n" +
 	"\x04pool\x18\b \x01(\tR\x04pool\x12\x1a\n" +
-	"\bunproven\x18\t \x01(\bR\bunproven\"P\n" +
+	"\bunproven\x18\t \x01(\bR\bunproven\x12\x12\n" +
+	"\x04part\x18\n" +
+	" \x01(\tR\x04part\"P\n" +
 	"\x04Open\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x18\n" +
 	"\astandby\x18\x02 \x01(\bR\astandby\x12\x1a\n" +
@@ -2996,11 +3017,12 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\bstopping\x18\x03 \x01(\bR\bstopping\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\rR\arefusal\x12\x12\n" +
 	"\x04node\x18\x05 \x01(\tR\x04node\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"B\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"V\n" +
 	"\x04Mail\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04stop\x18\x03 \x01(\tR\x04stop\"\x8f\x01\n" +
+	"\x04stop\x18\x03 \x01(\tR\x04stop\x12\x12\n" +
+	"\x04twin\x18\x04 \x01(\bR\x04twin\"\x8f\x01\n" +
 	"\x04Peer\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +

@@ -602,6 +602,7 @@ type Node struct {
 	Boot          string                 `protobuf:"bytes,10,opt,name=boot,proto3" json:"boot,omitempty"`
 	Squared       uint64                 `protobuf:"varint,11,opt,name=squared,proto3" json:"squared,omitempty"`
 	Pool          string                 `protobuf:"bytes,12,opt,name=pool,proto3" json:"pool,omitempty"`
+	Part          string                 `protobuf:"bytes,13,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +717,13 @@ func (x *Node) GetSquared() uint64 {
 func (x *Node) GetPool() string {
 	if x != nil {
 		return x.Pool
+	}
+	return ""
+}
+
+func (x *Node) GetPart() string {
+	if x != nil {
+		return x.Part
 	}
 	return ""
 }
@@ -916,7 +924,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\bmail_seq\x18\x06 \x01(\x04R\amailSeq\x12*\n" +
 	"\x04mail\x18\a \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12\x14\n" +
 	"\x05heard\x18\b \x01(\x03R\x05heard\x12\x1b\n" +
-	"\tmax_lease\x18\t \x01(\x03R\bmaxLease\"\xac\x02\n" +
+	"\tmax_lease\x18\t \x01(\x03R\bmaxLease\"\xc0\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -930,7 +938,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x04boot\x18\n" +
 	" \x01(\tR\x04boot\x12\x18\n" +
 	"\asquared\x18\v \x01(\x04R\asquared\x12\x12\n" +
-	"\x04pool\x18\f \x01(\tR\x04pool\"\xa8\x02\n" +
+	"\x04pool\x18\f \x01(\tR\x04pool\x12\x12\n" +
+	"\x04part\x18\r \x01(\tR\x04part\"\xa8\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x12\n" +

@@ -10,14 +10,12 @@
 package linkv1
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
+	reflect "reflect"
 	v1 "sublet.example/sublet/proto/sublet/v1"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -311,7 +309,7 @@ type Hello struct {
 	Labels      map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Capacity    *v1.Resources          `protobuf:"bytes,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	Boot        string                 `protobuf:"bytes,7,opt,name=boot,proto3" json:"boot,omitempty"`
-	// The boot that an agent of 0.2.0 last gave on this disk.
+	// No longer read.
 	EarlierBoot string `protobuf:"bytes,8,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
 	Cluster     uint64 `protobuf:"fixed64,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Seen        *Stamp `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
@@ -324,7 +322,9 @@ type Hello struct {
 	// Always set. Its absence means an agent from before 0.3.0, which is refused.
 	HeedsV03 bool `protobuf:"varint,30,opt,name=heeds_v03,json=heedsV03,proto3" json:"heeds_v03,omitempty"`
 	// As in sublet.v1.Grant.
-	Level         uint32 `protobuf:"varint,31,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,31,opt,name=level,proto3" json:"level,omitempty"`
+	// Set for a node that is part of a machine.
+	Part          string `protobuf:"bytes,32,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +469,13 @@ func (x *Hello) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *Hello) GetPart() string {
+	if x != nil {
+		return x.Part
+	}
+	return ""
 }
 
 type Stamp struct {
@@ -1922,7 +1929,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\vinput_chunk\x18\x10 \x01(\v2\x1a.sublet.link.v1.InputChunkH\x00R\n" +
 	"inputChunk\x127\n" +
 	"\tinput_ack\x18\x11 \x01(\v2\x18.sublet.link.v1.InputAckH\x00R\binputAckB\x06\n" +
-	"\x04kind\"\xce\x04\n" +
+	"\x04kind\"\xe2\x04\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -1942,7 +1949,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\vwelcomed_at\x18\x11 \x01(\x03R\n" +
 	"welcomedAt\x12\x1b\n" +
 	"\theeds_v03\x18\x1e \x01(\bR\bheedsV03\x12\x14\n" +
-	"\x05level\x18\x1f \x01(\rR\x05level\x1a9\n" +
+	"\x05level\x18\x1f \x01(\rR\x05level\x12\x12\n" +
+	"\x04part\x18  \x01(\tR\x04part\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +

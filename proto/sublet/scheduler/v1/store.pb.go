@@ -9,14 +9,12 @@
 package schedulerv1
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
+	reflect "reflect"
 	v1 "sublet.example/sublet/proto/sublet/v1"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (

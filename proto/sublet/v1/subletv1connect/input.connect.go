@@ -7,13 +7,11 @@
 package subletv1connect
 
 import (
+	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
-
-	connect "connectrpc.com/connect"
-
 	v1 "sublet.example/sublet/proto/sublet/v1"
 )
 

@@ -26,7 +26,7 @@ A command that undoes nothing is made however late it is, so a stop whose caller
 Edits of the policy's source name the version that they replace, which I first thought enough. It is not: `resume` with nothing to lift, or `policy set` of the text in force, makes no version, and a
 late `stop: true` then follows it. So such commands reach the leader too, and an edit may follow no later command at all.
 
-**Cost.** A command that conflicts takes one more read of the ledger and a ping. Each takes one more round of the members' heartbeats, since a new leader may not yet have applied what it judges by.
+**Cost.** A command that conflicts takes one more read of the ledger and a ping. A new leader first applies all that it judges by; I did that for every command at first, which cost an entry each.
 An operator's script over HTTP/1.1 makes a handshake for each call.
 
 **Left.** A caller over HTTP/1.1 that gives up within 1 s. A proxy that ends TLS answers for its client. A leader of 0.3.0 checks closures, but not edits of the source.

@@ -48,7 +48,7 @@ func (u *user) callEmpty(ctx context.Context, path string) error {
 
 func TestEveryRoleAgainstEveryCall(t *testing.T) {
 	const (
-		places  = " OpenSession OpenSessionStream Heartbeat Allocate AllocateStream Stop "
+		places  = " OpenSession OpenSessionStream Heartbeat Allocate AllocateStream Stop DeleteCheckpoints "
 		reads   = " ListGrants GetGrant WatchGrants ReadEnds FollowEnds GetContainer ListContainers "
 		looks   = " GetStatus ListNodes ListMissingNodes GetNode GetHeatMap GetPolicy ListPolicies ListClosures PreviewPolicy ListRevoked GetTeams "
 		changes = " SetPolicy RollBackPolicy Cordon Drain Uncordon SetStop Revoke "

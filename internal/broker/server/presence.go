@@ -61,7 +61,7 @@ func (c caller) wantedFrom(reading api.Stamp) api.Stamp {
 		return reading
 	}
 	age := c.conn.age()
-	return api.Stamp{At: reading.At - age - age/50} // The fiftieth is for clock drift.
+	return api.Stamp{Era: reading.Era, At: max(0, reading.At-age-age/50)} // The fiftieth is for clock drift.
 }
 
 // stillWaits reports whether the caller has yet to give up the call whose context this is.

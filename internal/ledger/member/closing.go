@@ -40,6 +40,9 @@ func (m *Member) proposeCommand(ctx context.Context, format uint32, r *pb.Commit
 	case <-ctx.Done():
 		return nil, unavailable(ctx.Err())
 	}
+	if err := m.catchUp(ctx); err != nil {
+		return nil, err
+	}
 	for {
 		response, again, err := m.tryCommand(ctx, format, *change, r)
 		if !again || ctx.Err() != nil {
@@ -53,7 +56,7 @@ func (m *Member) tryCommand(ctx context.Context, format uint32, change ledger.Se
 	var history []ledger.Policy
 	var late bool
 	ofSource := r.GetSourcePlannedAt() != nil
-	err := m.current(ctx, func(l *ledger.Ledger) {
+	err := m.state.read(func(l *ledger.Ledger) {
 		history = l.Policies()
 		if ofSource {
 			late = m.state.commands.anyAfter(stampFrom(r.GetSourcePlannedAt()))
@@ -62,7 +65,7 @@ func (m *Member) tryCommand(ctx context.Context, format uint32, change ledger.Se
 		}
 	})
 	if err != nil {
-		return nil, false, err
+		return nil, false, unavailable(err)
 	}
 	asked, inForce := change.Policy, history[len(history)-1]
 	if i := slices.IndexFunc(history, func(p ledger.Policy) bool { return p.Nonce == asked.Nonce }); i >= 0 { // A retry.

@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -49,7 +50,9 @@ type Member struct {
 	port      *tlslisten.Port
 	proposals chan struct{} // A semaphore.
 	closing   chan struct{} // Operators' commands take turns.
-	upgrade   upgrade
+	appliedIn atomic.Uint64 // A term in which it has applied all that earlier leaders committed.
+
+	oldBrokerCalled atomic.Bool // A broker of an older release has proposed since keepUpgrading last looked.
 }
 
 // Start checks the data folder and starts a member on a plain TCP listener, which it closes when it is closed or

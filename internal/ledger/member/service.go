@@ -111,6 +111,17 @@ func (s service) readEnds(r *pb.ReadEndsRequest) (*pb.ReadEndsResponse, error) {
 
 func pageSize(limit uint32) int { return int(min(max(limit, 1), MaxPage)) }
 
+// catchUp returns once a leader has applied all that earlier leaders committed. Unlike a barrier, it takes one entry a term.
+func (m *Member) catchUp(ctx context.Context) error {
+	if term := m.log.Lead(); term == 0 || m.appliedIn.Load() != term {
+		if err := m.log.Barrier(ctx); err != nil {
+			return unavailable(err)
+		}
+		m.appliedIn.Store(term)
+	}
+	return nil
+}
+
 // current runs a query on a state that holds everything committed before the call.
 func (m *Member) current(ctx context.Context, query func(*ledger.Ledger)) error {
 	err := m.log.Barrier(ctx)

@@ -3,13 +3,11 @@ package member
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/internal/ledger"
-	"sublet.example/sublet/mono"
 )
 
 // A cluster is upgraded one process at a time, so its leader goes on writing the older format until every member and
@@ -23,22 +21,16 @@ const (
 
 var errOldBroker = errors.New("the cluster has been upgraded, and this broker is too old for it: upgrade it")
 
-type upgrade struct {
-	oldBrokerAt atomic.Int64  // A mono.Time: when an older broker last proposed.
-	appliedIn   atomic.Uint64 // A term in which this member has applied all that earlier leaders committed.
-}
-
 // formatFor returns the format to write for a broker that reads up to the given one.
 func (m *Member) formatFor(ctx context.Context, reads uint32) (uint32, error) {
-	if term := m.log.Lead(); m.state.format() < ledger.Format && m.upgrade.appliedIn.Load() != term {
-		if err := m.log.Barrier(ctx); err != nil {
-			return 0, unavailable(err)
+	if m.state.format() < ledger.Format {
+		if err := m.catchUp(ctx); err != nil {
+			return 0, err
 		}
-		m.upgrade.appliedIn.Store(term)
 	}
 	format := m.state.format()
 	if reads < ledger.Format {
-		m.upgrade.oldBrokerAt.Store(int64(mono.Now()))
+		m.oldBrokerCalled.Store(true)
 	}
 	if max(reads, ledger.Format1) < format {
 		return 0, connect.NewError(connect.CodeFailedPrecondition, errOldBroker)
@@ -50,17 +42,16 @@ func (m *Member) formatFor(ctx context.Context, reads uint32) (uint32, error) {
 func (m *Member) keepUpgrading() {
 	ticker := time.NewTicker(upgradeEvery)
 	defer ticker.Stop()
-	for notLeading := mono.Now(); m.state.format() < ledger.Format; {
+	for quietSince := time.Now(); m.state.format() < ledger.Format; {
 		select {
 		case <-m.Done():
 			return
 		case <-ticker.C:
 		}
-		now := mono.Now()
-		if !m.Leads() {
-			notLeading = now
+		if m.oldBrokerCalled.Swap(false) || !m.Leads() {
+			quietSince = time.Now()
 		}
-		if now.Sub(max(notLeading, mono.Time(m.upgrade.oldBrokerAt.Load()))) >= upgradeAfter && m.log.AllRead(ledger.Format) {
+		if time.Since(quietSince) >= upgradeAfter && m.log.AllRead(ledger.Format) {
 			_, _ = m.propose(context.Background(), ledger.Format, nil) // After a failure it tries again.
 		}
 	}

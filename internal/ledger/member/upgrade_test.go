@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/grant"
@@ -20,14 +21,18 @@ import (
 )
 
 func TestTheFormatRisesOnlyOnceNoOlderBrokerIsLeft(t *testing.T) {
-	t.Parallel()
-	listener, dir := must(net.Listen("tcp", "127.0.0.1:0")), t.TempDir()
-	peers := []Peer{{Name: "m", Address: listener.Addr().String()}}
+	synctest.Test(t, formatRises)
+}
+
+func formatRises(t *testing.T) {
+	listener, dir := bufconn.Listen(1), t.TempDir() // A lone member calls nobody.
+	peers := []Peer{{Name: "m", Address: "m.test:7401"}}
 	must(raftlog.Found(dir, "m", peers, func(_ grant.ClusterID, w io.Writer) error {
 		_, err := w.Write(unpacked("first-snapshot.gz"))
 		return err
 	}))
 	m := must(Start(listener, Options{Name: "m", Dir: dir, Members: peers, Credentials: pkitest.New(t).Credentials(pki.Broker, "m")}))
+	defer time.Sleep(time.Minute) // For its goroutines' last timers.
 	defer m.Close()
 	asOldBroker := func() error {
 		_, err := service{m}.Commit(t.Context(), &pb.CommitRequest{Format: ledger.Format1, Reads: ledger.Format2})

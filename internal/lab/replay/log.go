@@ -34,6 +34,7 @@ type fakeLog struct {
 	leader    int // In members. While there is none, the last one.
 	led       bool
 	electing  bool
+	cold      bool // Every member has restarted since the last entry was applied.
 	stampedAt mono.Time
 
 	uncommitted []*entry
@@ -123,7 +124,7 @@ func (l *fakeLog) submit(p *proposal) {
 	}
 	a, now := &l.control.agenda, l.members[l.leader].now()
 	e := &entry{proposal: p, commitAt: a.now + commitTime + l.slowness()}
-	e.Entry = ledger.Entry{Term: l.term, Elapsed: now.Sub(l.stampedAt), Batches: []ledger.Batch{*p.batch}}
+	e.Entry = ledger.Entry{Term: l.term, Seed: l.term, Cold: l.cold, Elapsed: now.Sub(l.stampedAt), Batches: []ledger.Batch{*p.batch}}
 	if n := len(l.uncommitted); n > 0 {
 		e.commitAt = max(e.commitAt, l.uncommitted[n-1].commitAt)
 	}
@@ -148,6 +149,7 @@ func (l *fakeLog) slowness() time.Duration {
 
 func (l *fakeLog) apply(e *entry) *ledger.Result {
 	result := &l.ledger.Apply(&e.Entry)[0]
+	l.cold = l.cold && !e.Cold
 	if l.applied != nil {
 		l.applied(&e.Batches[0], result)
 	}
@@ -187,6 +189,7 @@ func (l *fakeLog) voters() []int {
 // review follows any change in a broker's health. As in the real ledger, a member that has restarted takes no
 // part until it has heard from all the others.
 func (l *fakeLog) review() {
+	l.cold = l.cold || !slices.ContainsFunc(l.members, func(b *brokerProcess) bool { return !b.gated })
 	if !slices.ContainsFunc(l.members, func(b *brokerProcess) bool { return !b.reachable() }) {
 		for _, b := range l.members {
 			b.gated = false

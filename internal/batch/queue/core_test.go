@@ -302,3 +302,13 @@ func TestEveryStoredTaskFinishesExactlyOnceAcrossCrashes(t *testing.T) {
 		}
 	}
 }
+
+func TestAContainersIDNamesItsQueueTaskSessionAndAttempt(t *testing.T) {
+	w := newWorld(t, 1)
+	w.submit(queuetest.JobSpec()(0))
+	w.settle()
+	open, _ := w.link.Session()
+	if want := container.ID("q-1-" + open.Word() + "-1"); w.order[0] != want {
+		t.Errorf("it is %s, not %s", w.order[0], want)
+	}
+}

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -40,4 +41,19 @@ func TaskFrom(m *pb.Task) Task {
 			Last: container.ID(m.GetLastContainer()), Started: TimeOf(m.GetStartedAt()), End: apipb.EndFrom(m.GetEnd()),
 		},
 	}
+}
+
+// Outcome describes a task for people, in one line that is safe for a terminal.
+func (t *Task) Outcome() string {
+	switch {
+	case t.Cancelling:
+		return "is being cancelled"
+	case !t.State.Final():
+		return "is " + t.State.String()
+	case t.State == Cancelled:
+		return "was cancelled"
+	case t.End.Reason == container.Exited:
+		return fmt.Sprintf("exited with code %d", t.End.ExitCode)
+	}
+	return fmt.Sprintf("failed (%s): %q", t.End.Reason, t.End.Detail)
 }

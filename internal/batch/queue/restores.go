@@ -109,6 +109,6 @@ func attemptOf(id container.ID) string {
 
 func cutAttempt(s string) (session string, attempt uint64) {
 	session, number, _ := strings.Cut(s, "-")
-	attempt, _ = strconv.ParseUint(number, 10, 64) // Only appendID makes ids with a queue's name.
+	attempt, _ = strconv.ParseUint(number, 10, 64) // Only AppendContainerID makes ids with a queue's name.
 	return session, attempt
 }

@@ -2,7 +2,6 @@ package queue
 
 import (
 	"cmp"
-	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -169,19 +168,4 @@ func TaskOf(id container.ID) (queue string, task TaskID) {
 		return "", 0
 	}
 	return queue, TaskID(n)
-}
-
-// Outcome describes a task for people, in one line that is safe for a terminal.
-func (t *Task) Outcome() string {
-	switch {
-	case t.Cancelling:
-		return "is being cancelled"
-	case !t.State.Final():
-		return "is " + t.State.String()
-	case t.State == Cancelled:
-		return "was cancelled"
-	case t.End.Reason == container.Exited:
-		return fmt.Sprintf("exited with code %d", t.End.ExitCode)
-	}
-	return fmt.Sprintf("failed (%s): %q", t.End.Reason, t.End.Detail)
 }

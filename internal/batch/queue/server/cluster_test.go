@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/client"
+	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/queue"
@@ -236,27 +237,41 @@ func TestNoIDIsUsedAgainWhenABackupThatLacksThePoolIsRestoredTwice(t *testing.T)
 		t.Fatal(err)
 	}
 	var id queue.TaskID
-	used := map[container.ID]bool{}
-	for range 3 {
-		cutOff := new(netfault.Gate)
-		s := start(t, c, newWitness(), dir, client.Options{Dial: cutOff.Dial})
-		if id == 0 {
-			id = submit(t, s, 1, time.Hour)[0]
-		}
+	// An id is QUEUE-TASK-SESSION-ATTEMPT. Only the session counts here, since a refusal may change the attempt by chance.
+	ofContainer := func(s running) string {
 		var task queue.Task
 		c.Await("the start", func() bool {
 			task, _ = s.Get(t.Context(), anyone, id)
 			return task.State == queue.Running
 		})
-		// The attempt is left out, since a refusal may change it by chance.
-		stem := task.Container[:strings.LastIndex(string(task.Container), "-")]
-		if used[stem] {
-			t.Fatalf("%s was started twice", task.Container)
+		return strings.Split(string(task.Container), "-")[2]
+	}
+	ofSession := func(s running) string {
+		var open api.Session
+		c.Await("a session", func() (ok bool) {
+			s.Do(func(_ mono.Time, core *session.Core) { open, ok = core.Session() })
+			return ok
+		})
+		return open.Word()
+	}
+	used := map[string]bool{}
+	// A start after a restore waits out a lease, so the second round only opens the session that would name its container.
+	for round, wordOf := range []func(running) string{ofContainer, ofSession, ofContainer} {
+		if round > 0 {
+			c.Restore(bytes.NewReader(backup))
 		}
-		used[stem] = true
+		cutOff := new(netfault.Gate)
+		s := start(t, c, newWitness(), dir, client.Options{Dial: cutOff.Dial})
+		if id == 0 {
+			id = submit(t, s, 1, time.Hour)[0]
+		}
+		word := wordOf(s)
+		if used[word] {
+			t.Fatalf("round %d has the session %s again", round, word)
+		}
+		used[word] = true
 		cutOff.Set(netfault.Conditions{Deaf: true, Mute: true})
 		s.stop()
-		c.Restore(bytes.NewReader(backup))
 	}
 }
 

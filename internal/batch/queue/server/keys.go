@@ -16,7 +16,7 @@ import (
 // until its tasks are stored. Calls with other keys don't wait for its reads.
 type keys struct {
 	mu      sync.Mutex
-	claimed map[string]chan struct{} // By fullKey. Closed at the release.
+	claimed map[string]chan struct{} // By store.FullKey. Closed at the release.
 }
 
 func keysOf(tasks []queue.Submission) (all []string) {

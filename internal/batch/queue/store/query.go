@@ -68,7 +68,7 @@ func (s *Store) Get(id queue.TaskID) (task queue.Task, err error) {
 	return queue.Task{}, queue.ErrNotFound
 }
 
-// plainKey undoes fullKey.
+// plainKey undoes FullKey.
 func plainKey(full []byte) string {
 	key, _, _ := strings.Cut(string(full[1:]), " ")
 	return key

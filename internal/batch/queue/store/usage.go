@@ -156,7 +156,7 @@ func (r *usageReport) reply() *pb.GetUsageResponse {
 	return reply
 }
 
-// addUsage needs a sum from newUsage.
+// addUsage needs a sum from queue.NewUsage.
 func addUsage(sum, more *pb.Usage) {
 	add := func(sum, more *pb.ResourceTime) {
 		sum.CoreHours, sum.GibHours = sum.GetCoreHours()+more.GetCoreHours(), sum.GetGibHours()+more.GetGibHours()

@@ -133,6 +133,19 @@ func TestANodeThatThawsInARestoreHarmsNoLaterAttempt(t *testing.T) {
 	}
 }
 
+func TestARestoreWhoseLeaseHasLapsedGivesUpNoRunningAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, lapsed := New(new(memory)), new(atomic.Bool)
+		check(t, begin(t, s, "first").save(t, s))
+		live := begin(t, s, "live")
+		lapsed.Store(true)
+		if _, err := tryToBegin(t, s, "thawed", "", lapsed); !errors.Is(err, ErrSuperseded) {
+			t.Errorf("its restore gave %v", err)
+		}
+		check(t, s.stillPending(t.Context(), live.Attempt))
+	})
+}
+
 func TestTheAttemptThatIsNamedIsAwaitedThoughTheStoreWasEmptiedJustBeforeItsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := new(memory)
@@ -233,6 +246,21 @@ func TestADeletionWaitsForTheLastSaveAndLeavesNothing(t *testing.T) {
 			t.Errorf("it was found before: %v, and after: %v, %v; the store has %v", before, after, err, left)
 		}
 	})
+}
+
+func TestABeatThatArrivesAfterADeletionLeavesNothing(t *testing.T) {
+	m := new(memory)
+	s := New(m)
+	last := begin(t, s, "last")
+	m.read = func(name string) {
+		if _, saved := m.objects.Load(last.object(kindArchive)); saved && name == idName {
+			m.read = nil
+			check(t, s.DeleteCheckpoint(t.Context(), "task"), s.putPulse(t.Context(), last.Attempt))
+		}
+	}
+	if check(t, last.save(t, s)); len(m.checkpoints()) > 0 {
+		t.Errorf("the store has %v", m.checkpoints())
+	}
 }
 
 func TestANodeThatComesBackStoresNothingForATaskThatWasDeleted(t *testing.T) {

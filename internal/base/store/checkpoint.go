@@ -170,12 +170,11 @@ func (s *Store) prune(ctx context.Context, a Attempt) error {
 	newest := all.newest(kindArchive).generation
 	// If its pending object is all that was there and has gone, the task's checkpoint was deleted while this node stood still.
 	deleted := a.Lapsed() && len(all) == 1 && all[0].name == a.object(kindArchive)
-	switch {
-	case deleted:
-		_ = s.deleteSaves(ctx, a.Key, all.before(a.Generation+1))
-	case newest >= a.Generation:
-		_ = s.deleteAll(ctx, append(all.before(newest), a.object(kindPending))...)
+	obsolete := append(all.before(newest), a.object(kindPending)) // A last beat may have come after a deletion.
+	if deleted {
+		obsolete = all.before(a.Generation + 1)
 	}
+	_ = s.deleteSaves(ctx, a.Key, obsolete)
 	if deleted || newest > a.Generation {
 		return ErrSuperseded
 	}

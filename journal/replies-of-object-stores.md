@@ -25,4 +25,13 @@ Google allows one write a second to a name, and every node's check wrote `v1/che
 
 Uploads between 64 KiB and 16 MiB used to stream, and now share the 32 MiB that large ones had.
 
+## Under load
+
+Two real agents ran against SeaweedFS, behind a proxy that throttled 10% of requests, gave 3% a plain 404 and 1% a web page, answered deletes with 200 or 404, and took 35 s over each completion.
+Twenty tasks each counted 1 to 5 in their checkpoints, and a task with 61 outputs ran once. Sixteen more made 200 starts through drains, killed agents and a freeze of a minute:
+184 began exactly where the attempt before had stopped, and the 16 that followed the frozen node began from the save before it. Nothing was left 5 s after the cancel.
+
+That run also showed nodes closing for a moment at the start, over ids that kept changing. The first guess was a listing that lacked `v1/id`. In fact a new SeaweedFS took 12 s over its first write,
+and every call that had found no id by then wrote its own. A node now makes one at a time. Two nodes can still race, which costs a second.
+
 **Tests.** `replies_test.go` runs the real client against a stand-in in virtual time. `TestNoStrayReplyOfAProxyLosesACheckpoint` spoils each request of three attempts in turn, in four ways.

@@ -82,10 +82,10 @@ func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, after containe
 	if err := a.checkLease(); err != nil {
 		return none, err
 	}
-	if err := s.deleteAll(ctx, abandoned...); err != nil {
+	if err := s.putPulse(ctx, a); err != nil {
 		return none, err
 	}
-	if err := s.putPulse(ctx, a); err != nil {
+	if err := s.deleteAll(ctx, abandoned...); err != nil { // Only now, or their nodes might take the task for deleted.
 		return none, err
 	}
 	return Restored{a.Generation, found}, s.verify(ctx)

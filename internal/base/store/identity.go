@@ -42,8 +42,7 @@ func errAnotherStore(found, want string) error {
 func (s *Store) verify(ctx context.Context) error {
 	id, err := s.ID(ctx)
 	if err == nil && id == "" {
-		id = rand.Text()
-		err = s.putBytes(ctx, idName, []byte(id))
+		id, err = s.makeID(ctx)
 	}
 	switch want := s.expected.Load(); {
 	case err != nil || want == nil || want.ID == id:
@@ -55,6 +54,19 @@ func (s *Store) verify(ctx context.Context) error {
 	default:
 		return errAnotherStore(id, want.ID)
 	}
+}
+
+// makeID lets one caller at a time look again, and write. Otherwise each that came during a slow first write would replace the last one's id.
+func (s *Store) makeID(ctx context.Context) (string, error) {
+	if err := s.makingID.Acquire(ctx, 1); err != nil {
+		return "", err
+	}
+	defer s.makingID.Release(1)
+	if id, err := s.ID(ctx); err != nil || id != "" {
+		return id, err
+	}
+	id := rand.Text()
+	return id, s.putBytes(ctx, idName, []byte(id))
 }
 
 // tryWriting uses a name of this process's own, since Google allows one write a second to a name.

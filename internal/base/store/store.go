@@ -25,6 +25,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"sublet.example/sublet/container"
@@ -53,6 +54,7 @@ type Bucket interface {
 // Store is the layout above, in a Bucket.
 type Store struct {
 	bucket      Bucket
+	makingID    *semaphore.Weighted
 	pace        *rate.Limiter
 	giveUpAfter time.Duration
 	trialName   string                          // See tryWriting.
@@ -67,7 +69,7 @@ const mostPerSecond = 128 << 20
 func New(b Bucket) *Store {
 	return &Store{
 		bucket: b, pace: rate.NewLimiter(mostPerSecond, maxChunk), giveUpAfter: giveUpAfter, trialName: "v1/check-" + rand.Text(),
-		expected: new(atomic.Pointer[link.StoreSeen]),
+		expected: new(atomic.Pointer[link.StoreSeen]), makingID: semaphore.NewWeighted(1),
 	}
 }
 

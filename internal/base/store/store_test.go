@@ -18,6 +18,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
@@ -267,4 +269,23 @@ func TestAStoreThatRefusesWritesIsNotTakenForANodeThatIsGone(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCallsThatFindANewStoreTogetherGiveItOneID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var written atomic.Int64
+		s := New(&memory{midway: func(name string) {
+			if name == idName {
+				written.Add(1)
+				time.Sleep(10 * time.Second)
+			}
+		}})
+		var calls errgroup.Group
+		for range 8 {
+			calls.Go(func() error { return s.Check(t.Context()) })
+		}
+		if check(t, calls.Wait()); written.Load() != 1 {
+			t.Errorf("it was given %d ids", written.Load())
+		}
+	})
 }

@@ -25,7 +25,7 @@ import (
 	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/network"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/sandbox"
 	"sublet.example/sublet/internal/node/scratch"
 )
 
@@ -202,7 +202,7 @@ func (s *site) processes(without ...string) map[int]string {
 		program, _ := os.Readlink(filepath.Join("/proc", entry.Name(), "exe"))
 		line, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "cmdline"))
 		launcher := len(line) == 0 || slices.ContainsFunc(strings.Split(string(line), "\x00"), func(arg string) bool {
-			return arg == runner.LaunchArg || arg == collapse.Arg || arg == "spawn" || arg == network.GatewayName || slices.Contains(without, arg)
+			return arg == sandbox.LaunchArg || arg == collapse.Arg || arg == "spawn" || arg == network.GatewayName || slices.Contains(without, arg)
 		})
 		if pid > 0 && !launcher && strings.HasPrefix(program, s.dir) && strings.Contains(program, "/usr/bin/sublet") {
 			found[pid] = program

@@ -13,11 +13,11 @@ import (
 	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/internal/kube/registryauth"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/driver/exec"
 	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/kubelet"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/network"
-	"sublet.example/sublet/internal/node/runner"
 )
 
 // Kubernetes holds the flags for a machine with a kubelet. Its pods and its thresholds are found without any.
@@ -72,7 +72,7 @@ func (s *Settings) kubelet(scope linux.Scope, log *slog.Logger, readOnly bool) (
 }
 
 // besidePods keeps containers from the pods that a source finds, and lets them ask those pods' nameservers.
-func (s *Settings) besidePods(containers *runner.Options, pods *kubelet.Source) {
+func (s *Settings) besidePods(containers *exec.Options, pods *kubelet.Source) {
 	containers.ClusterDNS = pods.ClusterDNS
 	if private, ok := containers.Network.(*network.Private); ok {
 		if private.ClusterDNS = pods.ClusterDNS; !s.LocalPods {

@@ -20,11 +20,12 @@ import (
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/node/cgroup"
+	execdriver "sublet.example/sublet/internal/node/driver/exec"
 	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/network"
-	"sublet.example/sublet/internal/node/runner"
-	"sublet.example/sublet/internal/node/runner/seccomp"
+	"sublet.example/sublet/internal/node/sandbox"
+	"sublet.example/sublet/internal/node/sandbox/seccomp"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -165,7 +166,7 @@ func (s *Settings) sources(scope linux.Scope, units *unitHooks) ([]linux.Source,
 // hostConfig resolves the names and paths in the settings. It changes nothing.
 func (s *Settings) hostConfig() (cfg linux.Config, err error) {
 	cfg.DiskReserve, cfg.DiskRate, cfg.ImageDir = grant.Bytes(s.DiskReserve), grant.Bytes(s.DiskRate), s.imageDir()
-	cfg.Containers = runner.Options{
+	cfg.Containers = execdriver.Options{
 		PIDs: s.Pids, Scratch: grant.Bytes(s.Scratch), LogSize: grant.Bytes(s.LogSize), LogsKept: grant.Bytes(s.LogsKept),
 	}
 	paths := append([]string{s.StateDir, s.RunDir, s.Certs.Certs, s.Folder()}, kubeconfigFiles(s.Kubeconfig)...)
@@ -225,7 +226,7 @@ func (s *Settings) shared() ([]string, error) {
 
 func (s *Settings) visible() (paths []string, err error) {
 	for _, path := range s.Visible {
-		if err := runner.CheckVisible(path); err != nil {
+		if err := sandbox.CheckVisible(path); err != nil {
 			return nil, err
 		}
 		paths = append(paths, filepath.Clean(path))
@@ -233,16 +234,16 @@ func (s *Settings) visible() (paths []string, err error) {
 	return paths, nil
 }
 
-func (s *Settings) access() (a runner.Access, err error) {
+func (s *Settings) access() (a sandbox.Access, err error) {
 	a.BareCommands, a.OwnUsers = s.BareCommands, s.User == ""
 	if a.Syscalls, err = seccomp.Filter(); err != nil {
 		return a, err
 	}
-	if a.Default, err = runner.LookUpUser(cmp.Or(s.User, "nobody")); err != nil {
+	if a.Default, err = sandbox.LookUpUser(cmp.Or(s.User, "nobody")); err != nil {
 		return a, fmt.Errorf("--user: %w", err)
 	}
 	for _, name := range s.Users {
-		u, err := runner.LookUpUser(name)
+		u, err := sandbox.LookUpUser(name)
 		if err != nil {
 			return a, fmt.Errorf("--users: %w", err)
 		}

@@ -14,7 +14,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/link"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/driver/exec"
 )
 
 var errUnnamed = errors.New("no broker has said which store is the cluster's")
@@ -27,7 +27,7 @@ type poolStore struct {
 }
 
 // linkStore puts a poolStore in the place of a node's store, if it has one, and has the agent tell it what brokers say.
-func linkStore(o *runner.Options) (joined func(pool string), seen func(link.StoreSeen)) {
+func linkStore(o *exec.Options) (joined func(pool string), seen func(link.StoreSeen)) {
 	plain, ok := o.Store.(*store.Store)
 	s, changed := &poolStore{Store: plain, known: make(chan struct{})}, make(chan struct{}, 1)
 	s.pool.Store(new(""))

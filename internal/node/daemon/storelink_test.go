@@ -11,7 +11,7 @@ import (
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/link"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/driver/exec"
 )
 
 func TestASaveThatFindsNoPendingObjectIsKeptUntilABrokerHasNamedTheStore(t *testing.T) {
@@ -19,7 +19,7 @@ func TestASaveThatFindsNoPendingObjectIsKeptUntilABrokerHasNamedTheStore(t *test
 	if err != nil {
 		t.Fatal(err)
 	}
-	o := runner.Options{Store: mountPoint}
+	o := exec.Options{Store: mountPoint}
 	joined, seen := linkStore(&o)
 	save := func() error {
 		return o.Store.SaveCheckpoint(t.Context(), store.Attempt{Key: "task", ID: "adopted", Generation: 1, Lapsed: func() bool { return true }}, os.DevNull, grant.MiB, nil)

@@ -20,9 +20,9 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/control"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
 )
 
@@ -79,7 +79,7 @@ func surge(b *testing.B, programs, pages, batch, how string) {
 			b.Fatal("could not move the agent")
 		}
 	}
-	b.Cleanup(func() { c.stop(syscall.SIGKILL); _ = runner.Destroy(agents, agents) })
+	b.Cleanup(func() { c.stop(syscall.SIGKILL); _ = control.Destroy(agents, agents) })
 	load := func(share float64) string { return fmt.Sprint("serve=", share*float64(cores)) }
 	steps := []string{
 		"await=" + c.File("surge"), "latency", load(0.95), fmt.Sprint(pages, "=", int64(request-2*overhead)), "await=" + c.File("done"), "latency",

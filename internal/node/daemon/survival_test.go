@@ -22,8 +22,8 @@ import (
 	"sublet.example/sublet/internal/broker/server"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/lab/kit/reserve"
+	execdriver "sublet.example/sublet/internal/node/driver/exec"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -242,6 +242,6 @@ func (n *farmNode) keepers() (pids []int) {
 }
 
 func (n *farmNode) gateways() []int {
-	pids, _ := n.Scope.Parent.Child(n.Scope.Name + runner.GatewaySuffix).Processes() // There is none before the first container.
+	pids, _ := n.Scope.Parent.Child(n.Scope.Name + execdriver.GatewaySuffix).Processes() // There is none before the first container.
 	return pids
 }

@@ -19,7 +19,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/cgroup"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/sandbox"
 )
 
 // containerd's client decrypts, hashes and copies a download itself. The agent outweighs the services, so it leaves
@@ -62,7 +62,7 @@ func (s *Store) download(ctx context.Context, d download) error {
 		err = cmd.Start()
 	}
 	if err != nil {
-		return runner.NodeFault(err)
+		return sandbox.NodeFault(err)
 	}
 	if s.group != nil {
 		defer s.group.Remove() //nolint:errcheck // The next download, or the agent's exit, removes it.
@@ -83,7 +83,7 @@ func (s *Store) download(ctx context.Context, d download) error {
 	case json.Unmarshal(out.Bytes(), failed) == nil:
 		return failed
 	default:
-		return runner.NodeFault(fmt.Errorf("%s: %w", downloaderName, err))
+		return sandbox.NodeFault(fmt.Errorf("%s: %w", downloaderName, err))
 	}
 }
 

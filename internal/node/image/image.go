@@ -27,7 +27,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/cgroup"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/sandbox"
 )
 
 const (
@@ -46,7 +46,7 @@ const (
 	callWithin = 10 * time.Second
 )
 
-// Store is a [runner.Images] on containerd.
+// Store is a [sandbox.Images] on containerd.
 type Store struct {
 	// NodeLogin, if it is set before use, gives the machine's own login for a spec that has none, or nil.
 	NodeLogin func(context.Context, reference.Named) (*container.Login, error)
@@ -83,7 +83,7 @@ func New(socket string, allowed []string) (*Store, error) {
 	}, nil
 }
 
-// Allow implements [runner.Images].
+// Allow implements [sandbox.Images].
 func (s *Store) Allow(name string) error {
 	if len(s.allowed) == 0 {
 		return nil
@@ -126,9 +126,9 @@ func (s *Store) Version(ctx context.Context) (string, error) {
 	return v.Version, err
 }
 
-// Prepare implements [runner.Images]. An image that is on the node is not pulled again until its tag latest moves,
+// Prepare implements [sandbox.Images]. An image that is on the node is not pulled again until its tag latest moves,
 // but a private one is given only to a login that its registry accepts.
-func (s *Store) Prepare(ctx context.Context, id container.ID, spec *container.Spec) (*runner.Image, error) {
+func (s *Store) Prepare(ctx context.Context, id container.ID, spec *container.Spec) (*sandbox.Image, error) {
 	ref, err := reference.ParseDockerRef(spec.Image)
 	if err != nil { // That error quotes parts of the name.
 		return nil, errors.New("the image's name is not valid, and must hold no login")
@@ -140,22 +140,22 @@ func (s *Store) Prepare(ctx context.Context, id container.ID, spec *container.Sp
 	return image, nil
 }
 
-func (s *Store) prepare(ctx context.Context, id container.ID, ref reference.Named, spec *container.Spec) (*runner.Image, error) {
+func (s *Store) prepare(ctx context.Context, id container.ID, ref reference.Named, spec *container.Spec) (*sandbox.Image, error) {
 	c, err := s.connect()
 	if err != nil {
-		return nil, runner.NodeFault(err)
+		return nil, sandbox.NodeFault(err)
 	}
 	leasing, cancel := context.WithTimeout(ctx, pullWithin)
 	defer cancel()
 	lease, err := c.LeasesService().Create(leasing, leases.WithID(leaseID(id)))
 	if err != nil {
-		return nil, runner.NodeFault(fmt.Errorf("containerd: %w", err))
+		return nil, sandbox.NodeFault(fmt.Errorf("containerd: %w", err))
 	}
 	for retry := newRetry(); ; {
 		image, err := s.view(leases.WithLease(ctx, lease.ID), c, lease.ID, ref, spec)
 		// A write to a containerd that has died ends in a bare EOF, as a broken download does, so it is asked.
 		if err != nil && (errdefs.IsUnavailable(err) || ctx.Err() == nil && !s.answers(ctx)) {
-			return nil, runner.NodeFault(err)
+			return nil, sandbox.NodeFault(err)
 		}
 		if !mayPass(err) && !errors.Is(err, errCollected) || !retry.wait(ctx) {
 			return image, err
@@ -169,7 +169,7 @@ func (s *Store) answers(ctx context.Context) bool {
 }
 
 // view makes a read-only snapshot of an image.
-func (s *Store) view(ctx context.Context, c *client.Client, key string, ref reference.Named, wanted *container.Spec) (*runner.Image, error) {
+func (s *Store) view(ctx context.Context, c *client.Client, key string, ref reference.Named, wanted *container.Spec) (*sandbox.Image, error) {
 	login := wanted.Login
 	ctx, cancel := context.WithTimeout(ctx, 3*pullWithin) // Past the two bounds of fetch, for a containerd that hangs.
 	defer cancel()
@@ -205,7 +205,7 @@ func (s *Store) view(ctx context.Context, c *client.Client, key string, ref refe
 	layers, err := foldersOf(mounts, "lowerdir")
 	cfg := spec.Config
 	stop, _ := signal.ParseSignal(cfg.StopSignal) // Most images have none.
-	return &runner.Image{Layers: layers, Entrypoint: cfg.Entrypoint, Cmd: cfg.Cmd, Env: cfg.Env, Dir: cfg.WorkingDir, StopSignal: max(0, stop)}, err
+	return &sandbox.Image{Layers: layers, Entrypoint: cfg.Entrypoint, Cmd: cfg.Cmd, Env: cfg.Env, Dir: cfg.WorkingDir, StopSignal: max(0, stop)}, err
 }
 
 func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named, login *container.Login) (client.Image, error) {
@@ -219,9 +219,9 @@ func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named
 	case s.pulling <- struct{}{}:
 		defer func() { <-s.pulling }()
 	case <-time.After(pullWithin):
-		return nil, runner.NodeFault(fmt.Errorf("it waited %v for the pulls of other images", pullWithin))
+		return nil, sandbox.NodeFault(fmt.Errorf("it waited %v for the pulls of other images", pullWithin))
 	case <-ctx.Done():
-		return nil, runner.NodeFault(fmt.Errorf("waiting for the pull of another image: %w", ctx.Err()))
+		return nil, sandbox.NodeFault(fmt.Errorf("waiting for the pull of another image: %w", ctx.Err()))
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, pullWithin, fmt.Errorf("the pull took over %v", pullWithin))
 	defer cancel()
@@ -314,7 +314,7 @@ func foldersOf(mounts []mount.Mount, name string) ([]string, error) {
 	return nil, errors.New("containerd gave no layers for it")
 }
 
-// Release implements [runner.Images].
+// Release implements [sandbox.Images].
 func (s *Store) Release(ctx context.Context, id container.ID) error {
 	c, err := s.connect()
 	if err != nil {

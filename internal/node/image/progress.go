@@ -10,7 +10,7 @@ import (
 
 	"github.com/containerd/containerd/v2/client"
 
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/sandbox"
 	"sublet.example/sublet/mono"
 )
 
@@ -26,7 +26,7 @@ func (s *Store) watch(ctx context.Context, c *client.Client) error {
 		asking, cancel := context.WithTimeout(ctx, callWithin)
 		writes, err := c.ContentStore().ListStatuses(asking)
 		if cancel(); err != nil && !s.answers(ctx) {
-			return runner.NodeFault(errors.Join(errors.New("containerd went away during the pull"), err))
+			return sandbox.NodeFault(errors.Join(errors.New("containerd went away during the pull"), err))
 		}
 		now := map[string]int64{}
 		for _, w := range writes {

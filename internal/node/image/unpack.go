@@ -21,7 +21,7 @@ import (
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sys/unix"
 
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/sandbox"
 	"sublet.example/sublet/internal/node/scratch"
 )
 
@@ -60,7 +60,7 @@ func viewError(err error) error {
 	if errdefs.IsNotFound(err) {
 		err = fmt.Errorf("%w: %w", errCollected, err)
 	}
-	return runner.NodeFault(err)
+	return sandbox.NodeFault(err)
 }
 
 // unpack makes the snapshots that an image lacks. Only one may run at a time.
@@ -88,7 +88,7 @@ func (s *Store) unpack(ctx context.Context, c *client.Client, img client.Image) 
 		if errdefs.IsNotFound(err) {
 			err = s.unpackLayer(ctx, c, layer{blobs[i], diffs[i], name, parent})
 		} else {
-			err = runner.NodeFault(err)
+			err = sandbox.NodeFault(err)
 		}
 		if err != nil {
 			return err
@@ -114,11 +114,11 @@ func (s *Store) unpackLayer(ctx context.Context, c *client.Client, l layer) erro
 	snapshots, draft := c.SnapshotService(snapshotter), "unpacking-"+rand.Text()
 	mounts, err := snapshots.Prepare(ctx, draft, l.parent)
 	if err != nil {
-		return runner.NodeFault(err)
+		return sandbox.NodeFault(err)
 	}
 	folders, err := foldersOf(mounts, "upperdir")
 	if err != nil {
-		return runner.NodeFault(err)
+		return sandbox.NodeFault(err)
 	}
 	writesHeld := scratch.WatchWrites(filepath.Dir(folders[0]))
 	applied, err := c.DiffService().Apply(ctx, l.blob, mounts)
@@ -128,14 +128,14 @@ func (s *Store) unpackLayer(ctx context.Context, c *client.Client, l layer) erro
 	}
 	switch unwritten = errors.Join(unwritten, writesHeld()); {
 	case unwritten != nil:
-		return runner.NodeFault(fmt.Errorf("writing an image to the disk: %w", unwritten))
+		return sandbox.NodeFault(fmt.Errorf("writing an image to the disk: %w", unwritten))
 	case err != nil:
 		return applyError(fmt.Errorf("unpacking the layer %s: %w", l.diff, err))
 	case applied.Digest != l.diff:
 		return fmt.Errorf("its layer %s unpacks as %s", l.diff, applied.Digest)
 	}
 	if err := snapshots.Commit(ctx, l.name, draft); !errdefs.IsAlreadyExists(err) { // An agent that has just died may have got there first.
-		return runner.NodeFault(err)
+		return sandbox.NodeFault(err)
 	}
 	return nil
 }
@@ -144,7 +144,7 @@ func (s *Store) unpackLayer(ctx context.Context, c *client.Client, l layer) erro
 func applyError(err error) error {
 	for _, errno := range []unix.Errno{unix.ENOSPC, unix.EDQUOT, unix.EIO, unix.EROFS, unix.ENOMEM, unix.EMFILE, unix.ENFILE} {
 		if strings.HasSuffix(strings.TrimSuffix(err.Error(), ": unknown"), errno.Error()) { // Only their text crosses containerd's socket.
-			return runner.NodeFault(err)
+			return sandbox.NodeFault(err)
 		}
 	}
 	return err

@@ -17,10 +17,10 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/sandbox"
 )
 
-func isNodeFault(err error) bool { return err != nil && runner.NodeFault(err).Error() == err.Error() }
+var isNodeFault = sandbox.IsNodeFault
 
 // collectedBefore returns an agent for which containerd loses the container "old" and its image, just before one call.
 func (r *rig) collectedBefore(method, image string) *Store {

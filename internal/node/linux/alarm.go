@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/control"
 	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
 )
 
@@ -58,7 +58,7 @@ func outlookOf(s *host.Sample, t *totals) outlook {
 // one that services can't reach within their requests: looks are dear, and the next step is soon enough for that.
 func (o *outlook) linesFor(l *host.Limits, last *totals, headroom grant.Bytes) lines {
 	to := lines{
-		rest: never, batch: last.batch.Used + min(never, max(headroom, runner.LeastHeadroom)), movingNap: movingNap, stillNap: stillNap,
+		rest: never, batch: last.batch.Used + min(never, max(headroom, control.LeastHeadroom)), movingNap: movingNap, stillNap: stillNap,
 		restGrowth:  min(o.wanted.CPU.Cores()*float64(coreGrowth), float64(machineGrowth)),
 		batchGrowth: max(l.CPU, 1).Cores() * float64(smallGrowth),
 	}

@@ -15,12 +15,12 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/sandbox"
 )
 
 func TestASpecReachesItsCommand(t *testing.T) {
 	n := newNode(t, 2)
-	n.Containers.Access.Users = []runner.User{{Name: "other", UID: 4242, GID: 4343}}
+	n.Containers.Access.Users = []sandbox.User{{Name: "other", UID: 4242, GID: 4343}}
 	r := open(t, n)
 	s := spec(64*grant.MiB, "sh", "-c", `echo "$0|$1|$SECRET|$(id -u):$(id -g)|$PWD"; cat ../in/a.txt >/dev/stderr; echo x >made; stat -c %a ../in/a.txt`)
 	s.Args, s.Env, s.User, s.Dir = []string{"a b", "$(no)"}, map[string]string{"SECRET": "hunter2\n"}, "other", "out"

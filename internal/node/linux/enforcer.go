@@ -11,16 +11,16 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/control"
 	"sublet.example/sublet/internal/node/decoy"
 	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
 )
 
 // enforcer is the part of a [host.Enforcer] that the agent and the keeper share.
 type enforcer struct {
 	scope    Scope
-	table    *runner.Table
+	table    *control.Table
 	gauge    *gauge
 	throttle *throttle
 	crowding crowding
@@ -135,7 +135,7 @@ func (e *enforcer) sample(s *host.Sample, found *Findings) error {
 	if err := e.gauge.sample(s, found); err != nil {
 		return err
 	}
-	unheld, stray := e.table.Measure(s.At, &e.gauge.last.batch, e.gauge.batch.live)
+	unheld, stray := e.table.Measure(s.At, &e.gauge.last.batch, e.gauge.batch.live.Memory)
 	e.unheld, s.BatchMemory, s.OtherMemory = unheld, s.BatchMemory-stray, s.OtherMemory+stray
 	s.StrayMemory = stray
 	e.outlook = outlookOf(s, &e.gauge.last)

@@ -15,8 +15,8 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/driver/exec"
 	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
 )
 
@@ -111,8 +111,8 @@ func (f *finder) search() error {
 	taken.add(f.scope.Name)
 	taken.add(f.scope.Name + dyingSuffix)
 	taken.add(f.scope.Name + downloadsSuffix)
-	taken.add(f.scope.Name + runner.GatewaySuffix)
-	taken.add(f.scope.Name + runner.ProbeSuffix)
+	taken.add(f.scope.Name + exec.GatewaySuffix)
+	taken.add(f.scope.Name + exec.ProbeSuffix)
 	for _, source := range f.sources {
 		found, err := source.Find()
 		if err != nil {
@@ -259,12 +259,6 @@ func (o *Observer) Sample(s *host.Sample) error {
 
 // Close releases the files.
 func (o *Observer) Close() { o.gauge.close() }
-
-// Follow watches a node's containers from outside, as its keeper does.
-func Follow(scope Scope, runBase string) (*runner.Follower, error) {
-	dir, err := runDirIn(runBase)
-	return runner.Follow(site{Scope: scope, dir: dir}.layout()), err
-}
 
 // BatchHeld returns the part of batch's memory, at the last Sample, that processes hold or that lies in tmpfs.
 func (o *Observer) BatchHeld() grant.Bytes { return o.gauge.last.batch.Anonymous }

@@ -22,8 +22,9 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/control"
+	"sublet.example/sublet/internal/node/driver/exec"
 	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
 )
 
@@ -38,7 +39,7 @@ type Config struct {
 	// DiskReserve is the room that must stay free on the disks of StateDir and ImageDir. Below it the node gives up its batch.
 	DiskReserve grant.Bytes
 	DiskRate    grant.Bytes // What batch may read and write each second while services keep waiting for a disk. Zero for no limit.
-	Containers  runner.Options
+	Containers  exec.Options
 	Log         *slog.Logger
 }
 
@@ -53,7 +54,8 @@ type Host struct {
 	*enforcer
 	cfg      Config
 	site     site
-	runner   *runner.Runner
+	control  *control.Supervisor
+	driver   *exec.Driver
 	finder   *finder
 	gate     gate
 	keeper   *keeperWatch
@@ -99,7 +101,7 @@ func Open(cfg Config) (_ *Host, err error) {
 	h.gauge.services.prepare(h.finder.latest.Load().found)
 	h.background.Go(func() { lookout.run(ctx, h.nudge) })
 	h.background.Go(func() { h.keepCheckingLocal(ctx) })
-	h.background.Go(func() { tick.Every(ctx, scratchEvery, func() { h.runner.CheckScratch(h.local.Load().disk) }) })
+	h.background.Go(func() { tick.Every(ctx, scratchEvery, func() { h.driver.CheckScratch(h.local.Load().disk) }) })
 	h.disk.rate, h.disk.log = cfg.DiskRate, cfg.Log
 	h.background.Go(func() {
 		tick.Every(ctx, diskEvery, func() {
@@ -154,14 +156,16 @@ func (h *Host) adopt() (err error) {
 	}
 	options := h.cfg.Containers
 	options.Hidden = append(slices.Clone(options.Hidden), h.cfg.StateDir, h.cfg.RunDir)
-	h.runner, err = runner.Open(runner.Config{
+	h.control = control.NewSupervisor(h.site.layout().Groups(), h.cfg.Keeper, h.nudge)
+	h.table = &h.control.Table
+	h.driver, err = exec.Open(exec.Config{
 		Layout: h.site.layout(), Options: options, StateDir: h.cfg.StateDir, Launcher: h.cfg.Keeper, DiskReserve: h.cfg.DiskReserve,
-		MayStart: h.mayStart, Lapsed: h.lapsed, Wake: h.nudge, Log: h.cfg.Log,
+		MayStart: h.mayStart, Lapsed: h.lapsed, Reads: h.control.Reads(), Log: h.cfg.Log,
 	})
-	if err == nil {
-		h.table = &h.runner.Table
+	if err != nil {
+		return err
 	}
-	return err
+	return h.control.Recover(h.driver)
 }
 
 func (h *Host) mayStart(admitted mono.Time) error {
@@ -172,7 +176,7 @@ func (h *Host) mayStart(admitted mono.Time) error {
 func (h *Host) lapsed(admitted mono.Time) bool { return h.lapses.since(admitted, mono.Now()) != nil }
 
 // Starting reports whether a container would not outlive this process yet. Any goroutine may call it.
-func (h *Host) Starting() bool { return h.runner.Starting() }
+func (h *Host) Starting() bool { return h.driver.Starting() }
 
 // Wake has a value whenever the agent should step at once.
 func (h *Host) Wake() <-chan struct{} { return h.wake }
@@ -189,8 +193,8 @@ func (h *Host) Sample(s *host.Sample) (err error) {
 		return err
 	}
 	local := h.local.Load()
-	s.Closed, s.SwitchedOff, h.armed.Floor = cmp.Or(h.runner.DiskHung(), local.closed), local.off, local.floor
-	s.CantStart = h.runner.CantStart()
+	s.Closed, s.SwitchedOff, h.armed.Floor = cmp.Or(h.driver.DiskHung(), local.closed), local.off, local.floor
+	s.CantStart = h.driver.CantStart()
 	return nil
 }
 
@@ -220,21 +224,21 @@ func (h *Host) Start(id container.ID, spec *container.Spec) error {
 	if err := h.memory.makeRoom(claim + h.unheld + spec.Request.Memory); err != nil {
 		return err
 	}
-	return h.runner.Start(id, spec)
+	return h.control.Start(h.driver, id, spec)
 }
 
 // Warn implements [host.Host].
-func (h *Host) Warn(id container.ID, why container.End) { h.runner.Warn(id, why) }
+func (h *Host) Warn(id container.ID, why container.End) { h.control.Warn(id, why) }
 
 // Forget implements [host.Host].
-func (h *Host) Forget(id container.ID) { h.runner.Forget(id) }
+func (h *Host) Forget(id container.ID) { h.control.Forget(id) }
 
-// Doubt is [runner.Runner.Doubt].
-func (h *Host) Doubt(id container.ID) { h.runner.Doubt(id) }
+// Doubt is [exec.Driver.Doubt].
+func (h *Host) Doubt(id container.ID) { h.driver.Doubt(id) }
 
 // ReadLog returns a piece of a container's output. Any goroutine may call it.
 func (h *Host) ReadLog(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
-	return h.runner.ReadLog(id, output, offset)
+	return h.driver.ReadLog(id, output, offset)
 }
 
 // WhySmall says why some of a container's memory can't be made huge, or is empty.
@@ -301,7 +305,8 @@ func (h *Host) Close() error {
 	close(h.saves)
 	h.background.Wait()
 	defer h.release()
-	if !h.runner.Close() {
+	h.control.Close()
+	if !h.driver.Close() {
 		return nil
 	}
 	return h.site.remove()
@@ -326,9 +331,9 @@ func (s site) remove() error {
 	errs := []error{os.RemoveAll(s.dir.path(siteFile)), s.layout().RemoveHelpers()}
 	_ = batch.LimitIO(0) // It may not be there, or have no such limit.
 	for _, name := range batch.Children() {
-		errs = append(errs, runner.Destroy(batch.Leaf(name), dying))
+		errs = append(errs, control.Destroy(batch.Leaf(name), dying))
 	}
-	errs = append(errs, batch.Remove(), runner.Destroy(s.Scope.Downloads(), dying), runner.Destroy(dying, dying))
+	errs = append(errs, batch.Remove(), control.Destroy(s.Scope.Downloads(), dying), control.Destroy(dying, dying))
 	if s.Scope.confined() && len(s.Scope.Parent.Children()) == 0 {
 		_ = s.Scope.Parent.Remove() // It stays if any process is in it.
 	}
@@ -356,8 +361,8 @@ func Remove(scope Scope, runBase, stateDir string, more ...string) error {
 	if err := s.remove(); err != nil {
 		return err
 	}
-	errs := []error{os.RemoveAll(string(dir)), os.RemoveAll(filepath.Join(runBase, StatusFile)), runner.RemoveState(stateDir)}
-	runner.Layout{RunDir: string(dir)}.ReleaseOrphans()
+	errs := []error{os.RemoveAll(string(dir)), os.RemoveAll(filepath.Join(runBase, StatusFile)), exec.RemoveState(stateDir)}
+	exec.Layout{RunDir: string(dir)}.ReleaseOrphans()
 	for _, name := range append([]string{historyFile, offFile}, more...) {
 		errs = append(errs, os.RemoveAll(filepath.Join(stateDir, name)))
 	}

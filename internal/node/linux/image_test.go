@@ -23,7 +23,7 @@ import (
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/sandbox"
 )
 
 func TestAnImageRunsThroughContainerd(t *testing.T) {
@@ -183,7 +183,7 @@ type slowImages struct{ answered atomic.Bool }
 func (*slowImages) Allow(string) error                          { return nil }
 func (*slowImages) Release(context.Context, container.ID) error { return nil }
 
-func (s *slowImages) Prepare(context.Context, container.ID, *container.Spec) (*runner.Image, error) {
+func (s *slowImages) Prepare(context.Context, container.ID, *container.Spec) (*sandbox.Image, error) {
 	time.Sleep(time.Second)
 	s.answered.Store(true)
 	return nil, errors.New("no such image")

@@ -18,9 +18,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"sublet.example/sublet/internal/node/collapse"
+	"sublet.example/sublet/internal/node/decoy"
+	"sublet.example/sublet/internal/node/driver/exec"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/keeper"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/sandbox"
+	"sublet.example/sublet/internal/node/scratch"
 	"sublet.example/sublet/mono"
 )
 
@@ -36,7 +40,7 @@ const (
 
 // KeeperMain is all of the program sublet-keeper, and returns its exit code.
 func KeeperMain(args []string) int {
-	runner.Launch(args)
+	runHelper(args)
 	if len(args) > 0 && args[0] == HoldArg {
 		return holdMain(args[1:])
 	}
@@ -59,6 +63,22 @@ func KeeperMain(args []string) int {
 		return 1
 	}
 	return 0
+}
+
+// runHelper is one of the node's small processes, and exits, if that is what the program's arguments ask for.
+func runHelper(args []string) {
+	sandbox.Main(args)
+	switch {
+	case len(args) == 1 && args[0] == collapse.Arg:
+		collapse.Main()
+	case len(args) == 2 && args[0] == decoy.Arg:
+		decoy.Main(args[1])
+	case len(args) == 3 && args[0] == scratch.StamperArg:
+		exec.RunStamper(args[1], args[2])
+	default:
+		return
+	}
+	os.Exit(0)
 }
 
 // Keep guards the node whose agent uses the given run folder. It holds no state of its own, so it may be killed and
@@ -156,7 +176,7 @@ func (k *keeperShell) logToFile() {
 // keptNode is the node as the keeper's core sees it.
 type keptNode struct {
 	*enforcer
-	follower *runner.Follower
+	follower *Follower
 	services *keptServices
 	floor    Floor
 	stateDir string
@@ -197,7 +217,7 @@ func (k *keeperShell) serve() error {
 		return err
 	}
 	defer node.close()
-	node.follower = runner.Follow(site.layout())
+	node.follower = site.follow()
 	defer node.follower.Close()
 	node.table = &node.follower.Table
 	return k.loop(node, watch, func() bool {

@@ -8,8 +8,8 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/control"
 	"sublet.example/sublet/internal/node/envelope"
-	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
 )
 
@@ -59,7 +59,7 @@ func (e *enforcer) limitCPU(now mono.Time, limit grant.MilliCPU, lifted int, occ
 // request while there is enough for all. Its neighbours may have more threads: a quota under the idle CPU makes them take turns.
 // And one thread gets only the gaps of one core: at the lowest weight, services leave it its core. They then can't count on
 // batch's cores, so the quota is less.
-func (c *crowding) deliver(now mono.Time, limit grant.MilliCPU, need runner.Need) (grant.MilliCPU, cgroup.Priority) {
+func (c *crowding) deliver(now mono.Time, limit grant.MilliCPU, need control.Need) (grant.MilliCPU, cgroup.Priority) {
 	gaps := 1 - c.rest/c.capacity
 	ration := min(limit.Cores(), rationShare*(c.capacity-c.rest))
 	weighted := min(ration, limit.Cores()*(1-envelope.Yielded(1-gaps)))
@@ -108,8 +108,8 @@ func (c *crowding) watch(t *totals, capacity float64, limit grant.MilliCPU, stra
 	}
 }
 
-func (c *crowding) supply(now mono.Time, limit grant.MilliCPU, priority cgroup.Priority) runner.Supply {
-	s := runner.Supply{Cores: c.capacity, Scarce: now.Sub(c.scarceAt) < lately, Weighted: priority == cgroup.Lowest}
+func (c *crowding) supply(now mono.Time, limit grant.MilliCPU, priority cgroup.Priority) control.Supply {
+	s := control.Supply{Cores: c.capacity, Scarce: now.Sub(c.scarceAt) < lately, Weighted: priority == cgroup.Lowest}
 	if now.Sub(c.boundAt) < lately {
 		s.Quota = limit
 	}

@@ -94,7 +94,7 @@ func (s *localState) due(age time.Duration) bool {
 
 func (h *Host) keepCheckingLocal(ctx context.Context) {
 	var age time.Duration
-	h.background.Go(func() { tick.Every(ctx, host.Step, h.runner.StampDisk) }) // Apart, since the rest may hang with the disk.
+	h.background.Go(func() { tick.Every(ctx, host.Step, h.driver.StampDisk) }) // Apart, since the rest may hang with the disk.
 	tick.Every(ctx, host.Step, func() {
 		if age += host.Step; h.local.Load().due(age) {
 			age = 0
@@ -120,9 +120,9 @@ func (h *Host) checkLocal() {
 	state.closed = cmp.Or(need.Breach(h.cfg.StateDir), found.Closed)
 	var unread error // Breach reports it.
 	if state.disk, unread = ReadDisk(h.cfg.StateDir); unread == nil {
-		h.runner.NoteRoom(state.disk.Bytes - need.Disk)
+		h.driver.NoteRoom(state.disk.Bytes - need.Disk)
 		if ofFiles := state.disk.Files < need.leastFiles(); wasOpen && state.closed != "" && (ofFiles || state.disk.Bytes < need.Disk) {
-			h.runner.NoteShortage(ofFiles, scratch.Room{Bytes: reopening.Disk, Files: reopening.Files})
+			h.driver.NoteShortage(ofFiles, scratch.Room{Bytes: reopening.Disk, Files: reopening.Files})
 		}
 	}
 	if h.cfg.ImageDir != "" { // A pull onto a full disk would fail its task for good.

@@ -14,10 +14,10 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/driver/exec"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/runner"
 )
 
 // allowed returns what a new container may use, from one of the lists in /proc/self/status.
@@ -84,7 +84,7 @@ func TestBatchStaysOffTheCoreThatAServiceHasToItself(t *testing.T) {
 	service := pinned(t, n, "pinned", cgroup.CPUs, all[:1], "spin")
 	r.hasCPUs(all.Without(core))
 	linuxtest.Eventually(t, "the gateway stays off it too", func() bool {
-		text, _ := os.ReadFile(filepath.Join(n.Scope.Parent.Child(n.Scope.Name + runner.GatewaySuffix).Dirs[cgroup.CPUSet], "cpuset.cpus"))
+		text, _ := os.ReadFile(filepath.Join(n.Scope.Parent.Child(n.Scope.Name + exec.GatewaySuffix).Dirs[cgroup.CPUSet], "cpuset.cpus"))
 		return strings.TrimSpace(string(text)) == all.Without(core).String()
 	})
 	if s := r.read(); s.Services[0].Request.CPU != 0 || r.read().Services[0].CPU != s.Services[0].CPU {

@@ -21,7 +21,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/driver/exec"
 )
 
 // DefaultRunDir is where the agent and the keeper meet, unless they are told otherwise.
@@ -56,7 +56,7 @@ func (s Scope) Downloads() cgroup.Group {
 
 // besideBatch returns the other groups in which batch's work is done. On v1 a victim keeps batch's cpuset, and dying has none.
 func (s Scope) besideBatch() []cgroup.Group {
-	return []cgroup.Group{s.Parent.Child(s.Name + runner.GatewaySuffix), s.Downloads(), s.dying()}
+	return []cgroup.Group{s.Parent.Child(s.Name + exec.GatewaySuffix), s.Downloads(), s.dying()}
 }
 
 const dyingSuffix, downloadsSuffix = "-dying", "-pull"
@@ -124,8 +124,8 @@ type site struct {
 
 const siteVersion = 1
 
-func (s site) layout() runner.Layout {
-	return runner.Layout{RunDir: string(s.dir), Batch: s.Scope.batch(), Dying: s.Scope.dying()}
+func (s site) layout() exec.Layout {
+	return exec.Layout{RunDir: string(s.dir), Batch: s.Scope.batch(), Dying: s.Scope.dying()}
 }
 
 // runDir holds what the agent and the keeper share. It is named after the boot, so that nothing in it outlives the

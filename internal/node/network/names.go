@@ -13,7 +13,7 @@ import (
 // maxNameservers is as many as a C library uses.
 const maxNameservers = 3
 
-// NameFiles implements [runner.Network]. The node's nameservers get addresses that stand for them, since one on its
+// NameFiles implements exec.Network. The node's nameservers get addresses that stand for them, since one on its
 // loopback could not be named from another namespace. The host's name leads to the container's own address.
 func (*Private) NameFiles() map[string]string {
 	servers, resolv := readResolvConf()

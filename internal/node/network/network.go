@@ -34,7 +34,7 @@ import (
 	"sublet.example/sublet/internal/kube/clusterdns"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/proc"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/sandbox"
 	"sublet.example/sublet/mono"
 )
 
@@ -45,7 +45,7 @@ const (
 	gatewayMemory = 512 * grant.MiB
 )
 
-// Private implements [runner.Network]. Its zero value is ready for Open.
+// Private implements exec.Network. Its zero value is ready for Open.
 type Private struct {
 	// SparePods, if it is set, says at each start whether the container must be kept from pods on this machine.
 	SparePods func() bool
@@ -53,7 +53,7 @@ type Private struct {
 	ClusterDNS func() clusterdns.Settings
 
 	group cgroup.Group
-	user  runner.User
+	user  sandbox.User
 	log   *slog.Logger
 	stop  context.CancelFunc
 
@@ -92,14 +92,14 @@ func (g *gatewayProcess) alive() bool {
 	}
 }
 
-// Open implements [runner.Network].
-func (n *Private) Open(group cgroup.Group, user runner.User, log *slog.Logger) {
+// Open implements exec.Network.
+func (n *Private) Open(group cgroup.Group, user sandbox.User, log *slog.Logger) {
 	ctx, stop := context.WithCancel(context.Background())
 	n.group, n.user, n.log, n.stop, n.guests = group, user, log, stop, map[string]*guest{}
 	go tick.Every(ctx, mendEvery, n.mend)
 }
 
-// Close implements [runner.Network].
+// Close implements exec.Network.
 func (n *Private) Close() {
 	n.stop()
 	n.starting.Lock()
@@ -113,7 +113,7 @@ func (n *Private) Close() {
 	}
 }
 
-// Enclose implements [runner.Network].
+// Enclose implements exec.Network.
 func (n *Private) Enclose(path string, start func() (*proc.Process, error)) (waiter *proc.Process, err error) {
 	n.Adopt(path, nil) // First, so that its gateway is not dismissed.
 	gateway, err := n.liveGateway()
@@ -150,14 +150,14 @@ func (n *Private) Enclose(path string, start func() (*proc.Process, error)) (wai
 	return waiter, nil
 }
 
-// Adopt implements [runner.Network].
+// Adopt implements exec.Network.
 func (n *Private) Adopt(path string, waiter *proc.Process) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.guests[path] = &guest{waiter: waiter}
 }
 
-// AwaitDelivery implements [runner.Network].
+// AwaitDelivery implements exec.Network.
 func (n *Private) AwaitDelivery(ctx context.Context, path string) error {
 	n.Adopt(path, nil) // It can no longer be mended, but its gateway must not be dismissed.
 	f, err := os.Open(path)
@@ -187,7 +187,7 @@ func (n *Private) AwaitDelivery(ctx context.Context, path string) error {
 	}
 }
 
-// Release implements [runner.Network].
+// Release implements exec.Network.
 func (n *Private) Release(path string, killed bool) (cutOff bool) {
 	if f, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
 		defer f.Close()

@@ -53,6 +53,7 @@ func (s *shortage) users() (users []User) {
 		slow := s.slow / time.Duration(len(s.held))
 		users = append(users, User{
 			ID: id, Exited: func() bool { return false }, Kill: func(end container.End) { s.ends[id] = end },
+			Fail:    func(err error) { s.ends[id] = container.End{Reason: container.NodeFault, Detail: err.Error()} },
 			Unnamed: func() grant.Bytes { time.Sleep(slow); return held * grant.MiB },
 		})
 	}

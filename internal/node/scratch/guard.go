@@ -41,6 +41,8 @@ type User struct {
 	// Exited reports whether its command has ended by itself.
 	Exited func() bool
 	Kill   func(container.End)
+	// Fail kills it for a fault of the disk.
+	Fail func(error)
 }
 
 // Guard holds each container to a bound on its scratch space. It counts only when the disk has filled by enough for some
@@ -99,7 +101,7 @@ func (g *Guard) Check(free Room, users []User) {
 			continue
 		}
 		if fault := g.Disk.faults.since(u.Space.Fault); fault != nil { // It may have begun since last was read.
-			u.Kill(nodeFault(fault))
+			u.Fail(fault)
 		}
 	}
 }
@@ -116,14 +118,10 @@ func (g *Guard) count(u User) Room {
 		u.Kill(container.End{Reason: container.OverDisk, Detail: container.Clip(err.Error())})
 	}
 	if err := g.Disk.Check(u.ID, u.Space, u.Exited()); err != nil {
-		u.Kill(nodeFault(err))
+		u.Fail(err)
 	}
 	g.fullest = Room{max(g.fullest.Bytes, held.Bytes), max(g.fullest.Files, held.Files)}
 	return held
-}
-
-func nodeFault(err error) container.End {
-	return container.End{Reason: container.NodeFault, Detail: container.Clip(err.Error())}
 }
 
 // measureTree returns the disk space and the files beneath dir, on top of what is unnamed. It stops with an error once

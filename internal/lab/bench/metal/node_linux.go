@@ -17,9 +17,9 @@ import (
 	"sublet.example/sublet/internal/lab/kit/child"
 	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/control"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
-	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -37,7 +37,7 @@ type realNode struct {
 	mu       sync.Mutex
 	agent    *process // Nil while it is dead.
 	faults   harm.Faults
-	follower *runner.Follower // Watches the containers while the agent can't.
+	follower *linux.Follower // Watches the containers while the agent can't.
 }
 
 // process is a child whose end is a failure, unless it was asked for.
@@ -265,5 +265,5 @@ func (r *serviceReplica) start(n *realNode, index int, memory grant.Bytes) (err 
 func (r *serviceReplica) remove() error {
 	r.process.kill()
 	r.process = nil
-	return runner.Destroy(r.cgroup, r.cgroup)
+	return control.Destroy(r.cgroup, r.cgroup)
 }

@@ -17,9 +17,9 @@ import (
 	"sublet.example/sublet/internal/lab/kit/child"
 	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/control"
 	"sublet.example/sublet/internal/node/daemon"
 	"sublet.example/sublet/internal/node/linux"
-	"sublet.example/sublet/internal/node/runner"
 )
 
 const (
@@ -222,7 +222,7 @@ func (p *Place) Sweep() error {
 		errs = append(errs, linux.Remove(scope, p.runDir(index), p.runDir(index)), os.RemoveAll(p.runDir(index)))
 		for _, name := range scope.Parent.Children() {
 			if g := scope.Parent.Child(name); !p.Whole {
-				errs = append(errs, runner.Destroy(g, g))
+				errs = append(errs, control.Destroy(g, g))
 			}
 		}
 	}

@@ -24,11 +24,12 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	execdriver "sublet.example/sublet/internal/node/driver/exec"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/network"
 	"sublet.example/sublet/internal/node/proc"
-	"sublet.example/sublet/internal/node/runner"
-	"sublet.example/sublet/internal/node/runner/seccomp"
+	"sublet.example/sublet/internal/node/sandbox"
+	"sublet.example/sublet/internal/node/sandbox/seccomp"
 )
 
 // Patience is how long a test waits for anything. An emulated machine gets longer: a container that writes 320 MiB in
@@ -133,9 +134,9 @@ func NewNodeOf(tb testing.TB, cpus int, memory grant.Bytes) *Node {
 	}
 	const nobody = 65534
 	n.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	n.Containers = runner.Options{
-		Access: runner.Access{Default: runner.User{UID: nobody, GID: nobody}, BareCommands: true, Syscalls: syscalls},
-		Shared: []string{programs}, Network: new(network.Private),
+	n.Containers = execdriver.Options{
+		Access: sandbox.Access{Default: sandbox.User{UID: nobody, GID: nobody}, BareCommands: true, Syscalls: syscalls},
+		View:   sandbox.View{Shared: []string{programs}}, Network: new(network.Private),
 		PIDs: 256, Scratch: grant.GiB, LogSize: grant.MiB, LogsKept: 16 * grant.MiB,
 	}
 	tb.Cleanup(func() {

@@ -1,0 +1,97 @@
+//go:build linux
+
+package exec
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/collapse"
+	"sublet.example/sublet/internal/node/output"
+	"sublet.example/sublet/internal/node/sandbox"
+	"sublet.example/sublet/internal/node/scratch"
+)
+
+// plan gathers what the launcher needs, and fetches the image.
+func (d *Driver) plan(t *task, spec *container.Spec, user sandbox.User) (*sandbox.Plan, error) {
+	p := &sandbox.Plan{
+		Scratch: d.cfg.scratch(t.ID), Cgroups: t.Group.Mounts(d.at.Batch), NameFiles: d.network.NameFiles(),
+		UserName: user.Name, UID: user.UID, GID: user.GID,
+		Argv: slices.Concat(spec.Command, spec.Args), Dir: spec.Dir, Files: spec.Files, Syscalls: d.cfg.Access.Syscalls,
+	}
+	env := map[string]string{
+		"PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin", "HOME": "/tmp",
+		"SUBLET_CONTAINER": string(t.ID), "SUBLET_NODE_NAME": d.cfg.NodeName,
+	}
+	if collapse.Reversible() { // An image's or a spec's own value takes its place.
+		env["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"
+	}
+	if spec.Image == "" {
+		p.SetView(d.cfg.View)
+	} else {
+		// The folder is made first: it tells whoever cleans up that there may be an image to release.
+		if err := t.unlessKilled(func() error { return os.MkdirAll(filepath.Join(p.Scratch, scratch.UpperDir), 0o755) }); err != nil {
+			return nil, sandbox.NodeFault(err)
+		}
+		image, err := d.cfg.Access.Images.Prepare(t.Doomed(), t.ID, spec)
+		if err != nil {
+			return nil, err
+		}
+		p.Layers, p.Argv, p.Dir = image.Layers, image.Argv(spec), cmp.Or(spec.Dir, image.Dir)
+		if len(spec.Command) == 0 || t.record.KillLeftovers { // A command of the spec's own expects SIGTERM, unless it ends as a pod does.
+			t.record.StopSignal = image.StopSignal
+		}
+		d.planClusterDNS(spec, p)
+		for _, pair := range image.Env {
+			name, value, _ := strings.Cut(pair, "=")
+			env[name] = value
+		}
+	}
+	if len(p.Argv) == 0 {
+		return nil, errors.New("neither the spec nor its image has a command")
+	}
+	maps.Copy(env, spec.Env)
+	if !setsLocale(env) { // Java, for one, would read and write ASCII.
+		env["LANG"] = "C.UTF-8"
+	}
+	for _, name := range slices.Sorted(maps.Keys(env)) {
+		p.Env = append(p.Env, name+"="+env[name])
+	}
+	return p, d.planFiles(t, spec, p)
+}
+
+func setsLocale(env map[string]string) bool {
+	return slices.ContainsFunc([]string{"LANG", "LC_ALL", "LC_CTYPE"}, func(name string) bool {
+		_, set := env[name]
+		return set
+	})
+}
+
+// planFiles sees to what goes into and comes out of the container.
+func (d *Driver) planFiles(t *task, spec *container.Spec, p *sandbox.Plan) (err error) {
+	p.StreamStdin, t.record.StreamStdin = spec.StreamStdin, spec.StreamStdin
+	if p.Stdin = spec.Stdin; spec.SplitStderr {
+		p.Stderr = t.Folder.Path(output.StderrFIFO)
+	}
+	p.Message = spec.Labels[container.MessageLabel] == container.MessagePath
+	if t.record.Message = p.Message; spec.Checkpoint != "" {
+		p.Checkpoint = p.Absolute(spec.Checkpoint)
+	}
+	outputs := map[string]string{}
+	for _, name := range spec.Outputs {
+		if outputs[name], err = p.InScratch(name); err != nil {
+			return err
+		}
+	}
+	if t.record.Outputs = outputs; spec.Checkpoint == "" {
+		return nil
+	}
+	t.record.CheckpointKey = cmp.Or(spec.CheckpointKey, string(t.ID))
+	return d.restoreCheckpoint(t, p, spec.CheckpointAfter)
+}

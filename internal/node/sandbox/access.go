@@ -1,0 +1,132 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/moby/sys/user"
+
+	"sublet.example/sublet/container"
+)
+
+// Images is a store of container images. It is safe for concurrent use.
+type Images interface {
+	// Allow says, without waiting, why the node's operator does not allow an image, or returns nil.
+	Allow(name string) error
+	// Prepare fetches a spec's image if it must, and keeps its layers in place until Release.
+	Prepare(ctx context.Context, id container.ID, spec *container.Spec) (*Image, error)
+	// Release may be called for an id that holds nothing.
+	Release(ctx context.Context, id container.ID) error
+}
+
+// Image is an unpacked image.
+type Image struct {
+	Layers          []string // Folders for an overlay, topmost first.
+	Entrypoint, Cmd []string
+	Env             []string
+	Dir             string
+	StopSignal      unix.Signal // Zero if it names none.
+}
+
+// Argv follows Kubernetes: a command replaces the image's entry point and its arguments; arguments, only the latter.
+func (i *Image) Argv(spec *container.Spec) []string {
+	switch {
+	case len(spec.Command) > 0:
+		return slices.Concat(spec.Command, spec.Args)
+	case len(spec.Args) > 0:
+		return slices.Concat(i.Entrypoint, spec.Args)
+	}
+	return slices.Concat(i.Entrypoint, i.Cmd)
+}
+
+// User is who a container runs as. Invariant: UID is not root's.
+type User struct {
+	Name     string
+	UID, GID int
+}
+
+// LookUpUser resolves "name", "uid", or either with ":group" or ":gid", on this machine.
+func LookUpUser(text string) (User, error) {
+	name, _, _ := strings.Cut(text, ":")
+	const unset = -1
+	found, err := user.GetExecUserPath(text, &user.ExecUser{Gid: unset}, "/etc/passwd", "/etc/group")
+	if err != nil {
+		return User{}, err
+	}
+	if found.Gid == unset {
+		found.Gid = found.Uid
+	}
+	if found.Uid == 0 || found.Gid == 0 {
+		return User{}, fmt.Errorf("%q: batch never runs as root, or in root's group", text)
+	}
+	return User{name, found.Uid, found.Gid}, nil
+}
+
+// Access is what the node's operator allows.
+type Access struct {
+	Syscalls []unix.SockFilter // A seccomp filter. No container starts without one.
+
+	Default User
+	// OwnUsers gives a container that asks for no user one of its own, in place of Default.
+	OwnUsers bool
+	// Users may be asked for besides Default. If there are none, an image may also run under any number but 0:
+	// it sees none of the node's files. A bare command does, so it never runs as a user that is not listed.
+	Users        []User
+	BareCommands bool
+	Images       Images // Nil means that the node runs no images.
+}
+
+// UserFor returns who a spec runs as, or why it may not run. Where there are shared folders, a team's bare commands keep
+// one user: an attempt must be able to replace what the last one left there.
+func (a *Access) UserFor(spec *container.Spec, sharedFolders bool, inUse func(uid int) bool) (User, error) {
+	user, err := a.admit(spec)
+	unnamed := spec.User == "" || spec.Image == "" && user == a.Default && !slices.Contains(a.Users, user)
+	switch {
+	case err != nil || !a.OwnUsers || !unnamed:
+		return user, err
+	case spec.Image != "" || !sharedFolders:
+		return ownUser(inUse), nil
+	case spec.Team != "":
+		return teamUser(spec.Team), nil
+	}
+	return user, nil
+}
+
+func (a *Access) admit(spec *container.Spec) (User, error) {
+	switch {
+	case spec.Image == "" && !a.BareCommands:
+		return User{}, errors.New("a command with no image")
+	case spec.Image != "" && a.Images == nil:
+		return User{}, errors.New("an image, with no containerd set")
+	case spec.Image != "":
+		if err := a.Images.Allow(spec.Image); err != nil {
+			return User{}, err
+		}
+	}
+	if spec.User == "" {
+		return a.Default, nil
+	}
+	name, group, hasGroup := strings.Cut(spec.User, ":")
+	for _, u := range append([]User{a.Default}, a.Users...) {
+		if (name == u.Name || name == strconv.Itoa(u.UID)) && (!hasGroup || group == strconv.Itoa(u.GID)) {
+			return u, nil
+		}
+	}
+	if !hasGroup {
+		group = name
+	}
+	uid, badUID := strconv.ParseUint(name, 10, 31)
+	gid, badGID := strconv.ParseUint(group, 10, 31)
+	if spec.Image == "" || len(a.Users) > 0 || badUID != nil || badGID != nil || uid == 0 || isOwnID(int(uid)) {
+		return User{}, fmt.Errorf("the user %q", spec.User)
+	}
+	return User{name, int(uid), int(gid)}, nil
+}

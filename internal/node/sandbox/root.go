@@ -1,0 +1,361 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	securejoin "github.com/cyphar/filepath-securejoin"
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/scratch"
+)
+
+const noPrivileges = unix.MS_NOSUID | unix.MS_NODEV
+
+// graft is a folder of the node that is carried into the container's root.
+type graft struct {
+	tree int // From open_tree.
+	at   string
+}
+
+// enterRoot builds the container's view of the files, and moves into it.
+//
+// Whatever is done by path is done from inside, and before /proc is there, so that no link in an image leads out.
+// It ends in a chroot on purpose: the kernel lets no chrooted process make a user namespace, in which it would have
+// capabilities again.
+func (p *Plan) enterRoot() error {
+	defer unix.Umask(0o022)
+	unix.Umask(0)
+	if err := mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil { // Nothing below reaches the node.
+		return NodeFault(err)
+	}
+	root := filepath.Join(p.Scratch, scratch.RootDir)
+	unmade := os.Mkdir(root, 0o755)
+	own, err := p.openTmp()
+	if err := cmp.Or(unmade, err); err != nil {
+		return NodeFault(err)
+	}
+	if p.Checkpoint != "" {
+		checkpoint, err := openGrafts(map[string]string{p.Checkpoint: filepath.Join(p.Scratch, scratch.CheckpointDir)}, 0)
+		if err != nil {
+			return NodeFault(err)
+		}
+		own = append(own, checkpoint...) // Last, as it may be beneath /tmp.
+	}
+	saved, _ := os.Stat(filepath.Join(p.Scratch, scratch.CheckpointDir)) // Most have none.
+	message, unopened := p.openMessage()
+	cgroups, err := openGrafts(p.Cgroups, unix.MOUNT_ATTR_RDONLY)
+	if err := cmp.Or(unopened, err); err != nil {
+		return NodeFault(err)
+	}
+	enter := p.enterNode
+	if len(p.Layers) > 0 {
+		enter = p.enterImage
+	}
+	if err := enter(root, own, message, cgroups); err != nil || p.Checkpoint == "" {
+		return err
+	}
+	if seen, err := os.Stat(p.Checkpoint); err != nil || !os.SameFile(seen, saved) {
+		return errors.New("checkpoint: it can't be in a shared folder, /dev, /proc or /sys, which would cover it")
+	}
+	return nil
+}
+
+// openTmp makes the container's /tmp, unless that is a part of its image.
+func (p *Plan) openTmp() ([]graft, error) {
+	if len(p.Layers) > 0 {
+		return nil, nil
+	}
+	tmp := filepath.Join(p.Scratch, scratch.TmpDir)
+	if err := os.Mkdir(tmp, tmpMode); err != nil {
+		return nil, err
+	}
+	return openGrafts(map[string]string{"/tmp": tmp, "/var/tmp": tmp}, 0)
+}
+
+const tmpMode = 0o777 | fs.ModeSticky
+
+// shareTmp lets the command write to its image's temporary folders, whether or not the image has them.
+func shareTmp() error {
+	for _, dir := range []string{"/tmp", "/var/tmp"} {
+		path, err := securejoin.SecureJoin("/", dir)
+		if err := cmp.Or(err, os.MkdirAll(path, 0o755), os.Chmod(path, tmpMode)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// enterNode shows a bare command some of the node's files, read-only, with a /tmp of its own.
+func (p *Plan) enterNode(root string, own, message, cgroups []graft) error {
+	paths := map[string]string{}
+	for _, dir := range p.Shared {
+		paths[dir] = dir
+	}
+	shared, err := openGrafts(paths, 0)
+	if err != nil {
+		return NodeFault(err)
+	}
+	if err := inOrder(func() error { return os.Chdir(p.Scratch) }, func() error { return p.showNode(root) }); err != nil {
+		return NodeFault(err)
+	}
+	if err := inOrder(
+		func() error { return chroot(root) },
+		p.furnishRoot,
+		func() error { return p.attach(own) },
+		p.dropRestored,
+		func() error { return p.writeFiles(p.Files) },
+		p.sealFiles); err != nil {
+		return err
+	}
+	return p.keepingFiles(
+		mountDev,
+		func() error { return p.attachMessage(message) },
+		func() error { return p.mountSys(cgroups) },
+		func() error { return p.asUser(func() error { return p.attach(shared) }) },
+		func() error { return p.asUser(p.hide) },
+		p.sealRoot,
+		mountProc)
+}
+
+// enterImage shows a command its image under an overlay, and nothing of the node but its name service.
+func (p *Plan) enterImage(root string, own, message, cgroups []graft) error {
+	var files []container.File
+	for _, name := range []string{"resolv.conf", "hosts"} {
+		content, err := os.ReadFile("/etc/" + name)
+		if own, ok := p.NameFiles[name]; ok {
+			content, err = []byte(own), nil
+		}
+		if name == "hosts" && p.hostname() != "" {
+			content, err = fmt.Appendf(content, "\n127.0.0.1 %s\n", p.hostname()), nil
+		}
+		if err == nil {
+			files = append(files, container.File{Path: "/etc/" + name, Content: content, Mode: 0o444})
+		}
+	}
+	if err := inOrder(
+		func() error { return p.mountLayers(root) },
+		func() error { return chroot(root) },
+		shareTmp,
+		p.emptyFolders,
+		p.dropCovered,
+		p.takeHostname,
+		p.addAccounts,
+		func() error { return p.attach(own) },
+		p.dropRestored,
+		func() error { return p.writeFiles(append(files, p.Files...)) },
+		func() error { return p.makeFolder(p.workingDir()) },
+		p.sealFiles); err != nil {
+		return err
+	}
+	return p.keepingFiles(
+		mountDev,
+		func() error { return p.attachMessage(message) },
+		func() error { return p.mountSys(cgroups) },
+		mountProc)
+}
+
+// addAccounts names a user of the container's own in its image. An image with no such files has no names at all.
+func (p *Plan) addAccounts() error {
+	for name, line := range p.accounts() {
+		if path := "/etc/" + name; isOwnID(p.UID) && isRegular(path) {
+			f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+			if err != nil {
+				return err
+			}
+			_, err = f.WriteString("\n" + line)
+			if err := cmp.Or(err, f.Close()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// emptyFolders hides what an image has in the spec's folders.
+func (p *Plan) emptyFolders() error {
+	for _, f := range p.Files {
+		if !f.Folder {
+			continue
+		}
+		path, err := securejoin.SecureJoin("/", f.Path) // As a mount would, it follows a link such as /var/run.
+		if err == nil {
+			err = cmp.Or(os.RemoveAll(path), p.makeFolder(path))
+		}
+		if err != nil {
+			return fmt.Errorf("files: %w", err)
+		}
+	}
+	return nil
+}
+
+// filesDir is where the paths of the spec's files start.
+func (p *Plan) filesDir() string {
+	if len(p.Layers) > 0 {
+		return "/"
+	}
+	return "/tmp"
+}
+
+func (p *Plan) workingDir() string {
+	if filepath.IsAbs(p.Dir) {
+		return p.Dir
+	}
+	return filepath.Join(p.filesDir(), p.Dir)
+}
+
+// Absolute returns a path of the spec's as the command sees it.
+func (p *Plan) Absolute(path string) string {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path)
+	}
+	return filepath.Join(p.workingDir(), path)
+}
+
+// mountLayers names the layers by short links, because a mount's options must fit one page.
+func (p *Plan) mountLayers(root string) error {
+	const most = 500 // The kernel's bound, and the only way in which an image can fail this.
+	if len(p.Layers) > most {
+		return fmt.Errorf("the image has over %d layers", most)
+	}
+	if err := cmp.Or(os.Chdir(p.Scratch), os.Chmod(scratch.UpperDir, 0o755), os.Mkdir(scratch.WorkDir, 0o700)); err != nil {
+		return NodeFault(err)
+	}
+	links := make([]string, len(p.Layers))
+	for i, layer := range p.Layers {
+		links[i] = strconv.Itoa(i)
+		if err := os.Symlink(layer, links[i]); err != nil {
+			return NodeFault(err)
+		}
+	}
+	// With either of these on, the upper layer would not hold all of a changed file, which package output counts on.
+	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s,metacopy=off,redirect_dir=off", strings.Join(links, ":"), scratch.UpperDir, scratch.WorkDir)
+	return NodeFault(mount("overlay", root, "overlay", noPrivileges, options))
+}
+
+func (p *Plan) writeFiles(files []container.File) error {
+	for _, f := range files {
+		path, mode := filepath.Join(p.filesDir(), f.Path), fs.FileMode(f.Mode)
+		var err error
+		if f.Folder {
+			err = cmp.Or(p.makeFolder(path), os.Chmod(path, cmp.Or(mode, 0o755)))
+		} else if err = p.makeFolder(filepath.Dir(path)); err == nil {
+			_ = os.Remove(path) // The image may have a link or a pipe there.
+			err = os.WriteFile(path, f.Content, cmp.Or(mode, 0o644))
+		}
+		if err := cmp.Or(err, os.Chown(path, p.UID, p.GID)); err != nil {
+			return fmt.Errorf("files: %w", err)
+		}
+	}
+	return nil
+}
+
+// makeFolder makes a folder, and any that are missing above it, for the container's user.
+func (p *Plan) makeFolder(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
+		return err
+	}
+	return cmp.Or(p.makeFolder(filepath.Dir(path)), os.Mkdir(path, 0o755), os.Chown(path, p.UID, p.GID))
+}
+
+// mountDev makes a /dev with only the harmless devices. What is put in /dev/shm counts as the container's memory.
+func mountDev() error {
+	errs := []error{mountNew("/dev", "tmpfs", unix.MS_NOSUID|unix.MS_NOEXEC, "mode=755,size=64k")}
+	if errs[0] != nil {
+		return errs[0]
+	}
+	for name, n := range map[string][2]uint32{"null": {1, 3}, "zero": {1, 5}, "full": {1, 7}, "random": {1, 8}, "urandom": {1, 9}, "tty": {5, 0}} {
+		errs = append(errs, os.NewSyscallError("mknod", unix.Mknod("/dev/"+name, unix.S_IFCHR|0o666, int(unix.Mkdev(n[0], n[1])))))
+	}
+	for name, target := range map[string]string{"fd": "", "stdin": "/0", "stdout": "/1", "stderr": "/2"} {
+		errs = append(errs, os.Symlink("/proc/self/fd"+target, "/dev/"+name))
+	}
+	errs = append(errs, os.Symlink("pts/ptmx", "/dev/ptmx"))
+	return cmp.Or(cmp.Or(errs...), mountNew("/dev/shm", "tmpfs", noPrivileges, "mode=1777"),
+		// The machine has only 4,096 terminals in all.
+		mountNew("/dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "ptmxmode=0666,mode=0620,max=256"))
+}
+
+// mountSys shows the container its own cgroup as the top one. Runtimes such as the JVM size themselves from it.
+func (p *Plan) mountSys(cgroups []graft) error {
+	return inOrder(
+		func() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWCGROUP)) },
+		func() error { return mountNew("/sys", "sysfs", noPrivileges|unix.MS_RDONLY|unix.MS_NOEXEC, "") },
+		func() error {
+			return mountNew("/sys/fs/cgroup", "tmpfs", noPrivileges|unix.MS_NOEXEC, "mode=755,size=64k")
+		},
+		func() error { return p.attach(cgroups) })
+}
+
+// mountProc shows the container only its own processes, and not its waiter.
+func mountProc() error { return mountNew("/proc", "proc", noPrivileges|unix.MS_NOEXEC, "hidepid=2") }
+
+func openGrafts(sources map[string]string, attributes uint64) ([]graft, error) {
+	var grafts []graft
+	for at, source := range sources {
+		tree, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+		if err == nil {
+			err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | attributes})
+		}
+		if err != nil {
+			return nil, &fs.PathError{Op: "share", Path: source, Err: err}
+		}
+		grafts = append(grafts, graft{tree, at})
+	}
+	return grafts, nil
+}
+
+func (p *Plan) attach(grafts []graft) error {
+	for _, g := range grafts {
+		err := p.makeFolder(g.at)
+		if err == nil {
+			err = unix.MoveMount(g.tree, "", unix.AT_FDCWD, g.at, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS)
+		} else if errors.Is(err, unix.EROFS) && g.at == "/var/tmp" || errors.Is(err, unix.EACCES) && slices.Contains(p.Shared, g.at) {
+			err = nil // The command could not have reached the node's.
+		}
+		if err := cmp.Or(err, unix.Close(g.tree)); err != nil {
+			return &fs.PathError{Op: "mount", Path: g.at, Err: err}
+		}
+	}
+	return nil
+}
+
+func chroot(root string) error {
+	return NodeFault(os.NewSyscallError("chroot", inOrder(
+		func() error { return unix.Chroot(root) },
+		func() error { return unix.Chdir("/") })))
+}
+
+func mountNew(at, kind string, flags uintptr, options string) error {
+	if err := os.MkdirAll(at, 0o755); err != nil {
+		return err
+	}
+	return mount(kind, at, kind, flags, options)
+}
+
+func mount(source, at, kind string, flags uintptr, options string) error {
+	if err := unix.Mount(source, at, kind, flags, options); err != nil {
+		return &fs.PathError{Op: strings.TrimSpace("mount " + kind), Path: at, Err: err}
+	}
+	return nil
+}
+
+// inOrder stops at the first step that fails.
+func inOrder(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -16,3 +16,6 @@
 **Cost.** A renewal waits for a broker, 2 s at most. Those that wait share one call. While the authority alone is cut off from the brokers, such a new certificate works until it is back. That is the known issue `cut-off-authority-renews`.
 
 **Test.** `TestNothingGoodComesOfRenewingASerialThatTheLedgerLists`.
+
+**Closed** with [the registry](authority-registry.md). An authority that is cut off renews only servers near expiry, and verifiers check the parent that such a certificate names.
+The tests are `TestAnAuthorityThatIsCutOffRenewsOnlyServersNearExpiry` and `TestWhatIsRenewedWhileCutOffFallsWithItsParents`.

@@ -10,3 +10,5 @@
 A holder that never calls can't be known.
 
 **Test.** `TestARotationWaitsForAHolderThatARestoreForgot`.
+
+**Replaced** by [the registry](authority-registry.md). Its stories of restores are in `internal/pki/authority/restored_test.go`.

@@ -24,3 +24,6 @@ The two are then clones, of which one links at a time. Closing that takes a tabl
 It also found that a missing node which 0.2.0 revoked must be revoked again. That stays: the file can't tell an upgrade from the restore of a backup after which that name enrolled again.
 
 **Tests.** `TestALostCertificateShowsARestoreThatTheLedgerDoesNot`, `TestARestoreFreesNoNameOfANode`, `TestAFileOfAnEarlierReleaseMayLackANodesName`.
+
+**Replaced** by [the registry](authority-registry.md), which is that table. It closes the bug for a restore of the CA alone (`TestARestoreFreesNoNameOfANode`,
+`TestNoNameIsGivenTwiceUnderLoadAndFaults`). With the ledger put back too, no record of the name is left anywhere until its node calls, and that is now a stated assumption.

@@ -9,3 +9,5 @@
 **Fix.** A lost renewal now takes [the same path](bug-restored-ca-hides-renewed-holders.md) as a lost enrolment, and so proves the restore.
 
 **Test.** `TestALostRenewalShowsARestore`.
+
+**Replaced** by [the registry](authority-registry.md). Its stories of restores are in `internal/pki/authority/restored_test.go`.

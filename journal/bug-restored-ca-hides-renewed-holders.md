@@ -11,3 +11,5 @@
 **Cost.** A rotation waits for such a holder until it enrols again or is revoked.
 
 **Test.** `TestAHolderWhoseRenewalWasLostIsBehind`.
+
+**Replaced** by [the registry](authority-registry.md). Its stories of restores are in `internal/pki/authority/restored_test.go`.

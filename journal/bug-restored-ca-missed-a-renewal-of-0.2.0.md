@@ -15,3 +15,5 @@ At first any new certificate stopped that, which the next test found with `pki i
 **Cost.** One more entry in the list for each revoked name.
 
 **Test.** `TestARevocationEndsWhatAnEarlierReleaseRenewedAfterTheBackup`.
+
+**Replaced** by [the registry](authority-registry.md). Its stories of restores are in `internal/pki/authority/restored_test.go`.

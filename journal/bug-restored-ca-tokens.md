@@ -32,3 +32,5 @@ So the exemption is now only for the file's very first server, and never for a t
 No exemption at all was weighed, and dropped: `systemctl start` returns before the server has opened the file, so the manual's own first token could wait for
 ever. What remains is a backup from between the making of a token and the first start, put back while that token lasts and no broker answers. That is the
 same bytes, with the same silence around them, as the first start itself.
+
+**Replaced** by [the registry](authority-registry.md). Its stories of restores are in `internal/pki/authority/restored_test.go`.

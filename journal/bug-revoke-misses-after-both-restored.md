@@ -6,6 +6,6 @@
 
 **Cause.** A family is numbered by the count of revocations. The restore lowered that count, and `check` can learn of higher ones only from the ledger, which had lost them too.
 
-**Still open** (`revoke-misses-after-both-restored`). No fix has been tried. One needs an entry that ends all of the families of a name up to some time, which changes what servers check.
+**Fix.** A certificate carries the time of its enrolment, and a revocation ends what a name enrolled before now. No count is left to go back. See [the registry](authority-registry.md).
 
-**Test.** `TestARevocationEndsAFamilyThatTheFileAndTheLedgerBothLost`, which is expected to fail.
+**Test.** `TestARevocationEndsWhatTheFileAndTheLedgerBothLost`.

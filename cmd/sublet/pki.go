@@ -30,7 +30,7 @@ type pkiCmd struct {
 	Enrol        pkiEnrolCmd        `cmd:"" group:"Anywhere" aliases:"enroll" help:"Get an identity with a join token."`
 	Renew        pkiRenewCmd        `cmd:"" group:"Anywhere" help:"Replace a folder's key and certificate now."`
 	Show         pkiShowCmd         `cmd:"" group:"Anywhere" help:"Say whose a folder's certificate is, and when it expires."`
-	RevokeSerial pkiRevokeSerialCmd `cmd:"" group:"Anywhere" help:"Revoke certificates that another CA issued."`
+	RevokeSerial pkiRevokeSerialCmd `cmd:"" group:"Anywhere" help:"Revoke single certificates, or those that another CA issued."`
 }
 
 // pkiError gives a refusal its exit code.
@@ -46,12 +46,24 @@ type caFolder struct {
 	CADir string `name:"ca-dir" default:"/var/lib/sublet/authority" placeholder:"DIR" help:"The CA's folder (default: ${default})."`
 }
 
-func (f caFolder) with(do func(*authority.Store) error) error {
+func (f caFolder) open() (*authority.Store, error) {
 	store, err := authority.Open(f.CADir)
 	if err != nil {
-		return badInput(fmt.Errorf("--ca-dir: %w", err))
+		return nil, badInput(fmt.Errorf("--ca-dir: %w", err))
 	}
-	return pkiError(do(store))
+	return store, nil
+}
+
+func (f caFolder) with(do func(*authority.Store) error) error {
+	store, err := f.open()
+	if err != nil {
+		return err
+	}
+	err = do(store)
+	if store.Converted() {
+		notify("the CA's file now has this release's format. If 'sublet pki serve' of 0.3.0 is still running, restart it: until then nothing enrols or renews")
+	}
+	return pkiError(err)
 }
 
 type ownCA struct {
@@ -109,25 +121,27 @@ func (c *pkiServeCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if c.AskEvery < time.Second || c.AskEvery > 24*time.Hour {
 		return badInput(errors.New("--ask-every: must be from 1s to 24h"))
 	}
-	return c.with(func(store *authority.Store) error {
-		server, err := authority.NewServer(authority.Options{Store: store, Brokers: c.Brokers, AskEvery: c.AskEvery, Log: log})
-		if err != nil {
-			return err
-		}
-		local, err := metrics.Listen(c.Metrics, server.ForMetrics)
-		if err != nil {
-			return badInput(fmt.Errorf("--metrics: %w", err))
-		}
-		listener, err := net.Listen("tcp", c.Listen)
-		if err != nil {
-			return badInput(fmt.Errorf("--listen: %w", err))
-		}
-		log.Info("authority listening", "address", listener.Addr(), "metrics", local.Addr())
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return server.Serve(ctx, listener) })
-		group.Go(func() error { return metrics.Serve(ctx, local, server.Ready, server) })
-		return group.Wait()
-	})
+	store, err := c.open()
+	if err != nil {
+		return err
+	}
+	server, err := authority.NewServer(authority.Options{Store: store, Brokers: c.Brokers, AskEvery: c.AskEvery, Log: log})
+	if err != nil {
+		return pkiError(err)
+	}
+	local, err := metrics.Listen(c.Metrics, server.ForMetrics)
+	if err != nil {
+		return badInput(fmt.Errorf("--metrics: %w", err))
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return badInput(fmt.Errorf("--listen: %w", err))
+	}
+	log.Info("authority listening", "address", listener.Addr(), "metrics", local.Addr())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(ctx, listener) })
+	group.Go(func() error { return metrics.Serve(ctx, local, server.Ready, server) })
+	return group.Wait()
 }
 
 type pkiRotateCmd struct {

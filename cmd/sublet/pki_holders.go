@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -99,8 +100,8 @@ func (c *pkiTokenWithdrawCmd) Run(ctx context.Context) error {
 		if err := store.Withdraw(c.ID); err != nil {
 			return err
 		}
-		publisher := authority.Publisher{Store: store, Brokers: c.Brokers}
-		_ = publisher.Publish(ctx) // The token is dead already. This keeps it so after a restore, and 'sublet pki serve' tries again.
+		syncer := authority.Syncer{Store: store, Brokers: c.Brokers}
+		_ = syncer.Sync(ctx) // The token is dead already. This keeps it so after a restore, and 'sublet pki serve' tries again.
 		return say(nil, "Withdrew %s.", c.ID)
 	})
 }
@@ -204,13 +205,14 @@ type pkiRevokeCmd struct {
 func (c *pkiRevokeCmd) Run(ctx context.Context) error {
 	id := pki.Identity{Role: c.Role, Name: c.Name}
 	return c.with(func(store *authority.Store) error {
-		publisher := authority.Publisher{Store: store, Brokers: c.Brokers}
-		_ = publisher.Publish(ctx) // A file that was restored learns of later revocations. The next call reports a failure.
+		syncer := authority.Syncer{Store: store, Brokers: c.Brokers}
+		_ = syncer.Sync(ctx) // A file that was restored learns of later holders. The next call reports a failure.
 		count, err := store.Revoke(id)
 		if err != nil {
 			return err
 		}
-		if err := publisher.Publish(ctx); err != nil {
+		// A ledger that is not yet upgraded takes the serial numbers and families, which is all that release 0.3.0 gave it.
+		if err := syncer.Sync(ctx); err != nil && !errors.Is(err, authority.ErrNoRegistry) {
 			return fmt.Errorf("%v can't renew any more, but its certificates still work, because no broker could be told. "+
 				"Run this again, or leave it to 'sublet pki serve'.\n%w", id, err)
 		}

@@ -61,10 +61,12 @@ func (g *guarded) kill(part string) {
 	}
 }
 
-func (g *guarded) start(parts ...string) {
+func (g *guarded) start(parts ...string) { g.startFrom("sublet", parts...) }
+
+func (g *guarded) startFrom(program string, parts ...string) {
 	for _, part := range parts {
 		g.kill(part)
-		g.restart("sublet", part, "--metrics", g.metrics[part])
+		g.restart(program, part, "--metrics", g.metrics[part])
 	}
 }
 

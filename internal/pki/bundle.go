@@ -21,7 +21,7 @@ const (
 	KeyFile  = "tls.key"
 	// These two are optional.
 	AuthorityFile = "authority" // The host:port that renews the certificate.
-	RevokedFile   = "revoked"   // Serial numbers to refuse, one a line.
+	RevokedFile   = "revoked"   // What to refuse, one entry a line: see [Revocable].
 
 	// pairFile holds a new certificate and its key while the two files are replaced, and counts in their place.
 	// So a crash can't leave one's key with the other's certificate.

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"sublet.example/sublet/internal/pki/registry"
 )
 
 const (
@@ -45,8 +47,10 @@ type Request struct {
 	// check only the role.
 	Hosts    []string
 	Lifetime time.Duration // Zero means DefaultLifetime.
-	// SerialBegins is a [Family] and a tag of 8 more digits, or empty.
-	SerialBegins string `json:"-"`
+
+	// An authority sets these as it signs. If they are zero, the serial number is random and the enrolment is now.
+	SerialPrefix SerialPrefix `json:"-"`
+	Origin       Origin       `json:"-"`
 }
 
 // NewCA makes a CA with a fresh key, in memory.
@@ -150,8 +154,9 @@ func (ca *CA) Sign(r Request, key crypto.PublicKey) ([]byte, error) {
 	if r.Lifetime = min(r.Lifetime, time.Until(ca.cert.NotAfter)); r.Lifetime <= 0 {
 		return nil, fmt.Errorf("the CA %q has expired", ca.cert.Subject)
 	}
+	r.Origin.Enrolled = cmp.Or(r.Origin.Enrolled, registry.TimeOf(time.Now()))
 	template := &x509.Certificate{
-		Subject: r.subject(), SerialNumber: newSerial(r.SerialBegins),
+		Subject: r.subject(), SerialNumber: r.SerialPrefix.newSerial(),
 		NotBefore: time.Now().Add(-Backdate), NotAfter: time.Now().Add(r.Lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
@@ -172,6 +177,10 @@ func (ca *CA) Sign(r Request, key crypto.PublicKey) ([]byte, error) {
 		return nil, fmt.Errorf("sign for %v: %w", r.Identity, err)
 	}
 	return encodeCert(der), nil
+}
+
+func (r Request) subject() pkix.Name {
+	return pkix.Name{CommonName: r.Name, OrganizationalUnit: []string{string(r.Role)}, Organization: r.Pools, ExtraNames: r.Origin.attributes()}
 }
 
 // NewKey makes a private key, and its PEM form. It is ECDSA P-256, because browsers refuse Ed25519.

@@ -7,7 +7,6 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,10 +63,6 @@ func (id Identity) Check() error {
 	default:
 		return nil
 	}
-}
-
-func (id Identity) subject() pkix.Name {
-	return pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}, Organization: id.Pools}
 }
 
 // IdentityOf reads a certificate's subject. It verifies nothing.

@@ -39,25 +39,22 @@ type peers struct {
 }
 
 type peer struct {
-	entries
+	Revocable
+	serial string
 	issuer unique.Handle[string]
 	drop   func()
 }
 
 // Revokes reports whether any source has revoked a certificate.
 func (c *Credentials) Revokes(cert *x509.Certificate) bool {
-	e := entriesOf(cert)
+	r := RevocableOf(cert)
 	c.peers.mu.Lock()
 	defer c.peers.mu.Unlock()
-	return c.peers.revokedLocked(e)
+	return c.peers.revokedLocked(r)
 }
 
-func (p *peers) revokedLocked(e entries) bool {
-	return slices.ContainsFunc(p.revoked[:], func(list []string) bool {
-		_, found := slices.BinarySearch(list, e.serial)
-		_, inFamily := slices.BinarySearch(list, e.family)
-		return found || inFamily
-	})
+func (p *peers) revokedLocked(r Revocable) bool {
+	return slices.ContainsFunc(p.revoked[:], func(list []string) bool { return len(list) > 0 && r.In(list) })
 }
 
 // drop calls match under the lock.
@@ -79,7 +76,7 @@ func (p *peers) add(one *peer) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
-	case p.revokedLocked(one.entries):
+	case p.revokedLocked(one.Revocable):
 		return errors.New("is revoked")
 	case p.counts[one.serial] == maxConnsEach:
 		return fmt.Errorf("has %d connections already", maxConnsEach)
@@ -103,17 +100,17 @@ func (p *peers) remove(one *peer) {
 	}
 }
 
-// SetRevoked replaces one source's sorted list of serials. Handshakes refuse them, and watched connections are dropped.
+// SetRevoked replaces one source's sorted list. Handshakes refuse what it names, and watched connections are dropped.
 func (c *Credentials) SetRevoked(from Source, serials []string) {
 	c.peers.mu.Lock()
 	c.peers.revoked[from] = serials
 	c.peers.mu.Unlock()
-	c.peers.drop(func(p *peer) bool { return c.peers.revokedLocked(p.entries) })
+	c.peers.drop(func(p *peer) bool { return c.peers.revokedLocked(p.Revocable) })
 }
 
 // Watch calls drop, which must not block, when a verified chain stops being good. Call stop when the connection ends.
 func (c *Credentials) Watch(chain []*x509.Certificate, drop func()) (stop func(), err error) {
-	one := &peer{entries: entriesOf(chain[0]), issuer: unique.Make(string(chain[len(chain)-1].RawIssuer)), drop: drop}
+	one := &peer{Revocable: RevocableOf(chain[0]), serial: Serial(chain[0]), issuer: unique.Make(string(chain[len(chain)-1].RawIssuer)), drop: drop}
 	if err := c.peers.add(one); err != nil {
 		return nil, fmt.Errorf("the certificate of %q %w", chain[0].Subject.CommonName, err)
 	}

@@ -1,17 +1,14 @@
 package authority
 
 import (
-	"bytes"
 	"context"
 	"crypto"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -61,12 +58,13 @@ func someKey() crypto.PublicKey {
 	return must(key, err).Public()
 }
 
-// serving runs a server, and returns its address.
-func serving(tb testing.TB, s *Store) string {
+// serving runs a server beside a ledger, and returns its address.
+func serving(tb testing.TB, s *Store) string { return servingWith(tb, s, newLedger().serve(tb, s)) }
+
+func servingWith(tb testing.TB, s *Store, brokers ...string) string {
 	listener, done := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
-	go func() {
-		done <- must(NewServer(Options{Store: s, AskEvery: time.Second, Log: quiet})).Serve(tb.Context(), listener)
-	}()
+	server := must(NewServer(Options{Store: s, Brokers: brokers, AskEvery: time.Second, Log: quiet}))
+	go func() { done <- server.Serve(tb.Context(), listener) }()
 	tb.Cleanup(func() { check(<-done) })
 	return listener.Addr().String()
 }
@@ -161,21 +159,27 @@ func TestRenewalIsDueAtAThirdAndRevokingANameEndsEveryCopy(t *testing.T) {
 		s := newStore(t)
 		first := must(pki.ParseCertificates(must(s.Issue(named(pki.Broker, "b"))).Cert))[0]
 		time.Sleep(29 * day)
-		if must(s.renew(first, someKey(), false)).Cert != nil {
+		if must(s.ask(first, someKey(), false)).Cert != nil {
 			t.Error("renewed early")
 		}
 		time.Sleep(day)
-		thiefs := must(pki.ParseCertificates(must(s.renew(first, someKey(), false)).Cert))[0]
+		thiefs := must(pki.ParseCertificates(must(s.ask(first, someKey(), false)).Cert))[0]
 		must(s.Revoke(named(pki.Broker, "b").Identity))
-		wantRefusal(t, second(s.renew(first, someKey(), true)), "revoked")
-		wantRefusal(t, second(s.renew(thiefs, someKey(), true)), "revoked")
-		if told := strings.Fields(string(must(s.Issue(named(pki.Node, "n"))).Revoked)); len(told) != 3 { // With their family.
+		wantRefusal(t, second(s.ask(first, someKey(), true)), "revoked")
+		wantRefusal(t, second(s.ask(thiefs, someKey(), true)), "revoked")
+		if told := strings.Fields(string(must(s.Issue(named(pki.Node, "n"))).Revoked)); len(told) != 4 { // With their family, and the name.
 			t.Errorf("a node is told of the revoked servers %v", told)
 		}
+		l := newLedger()
+		l.sync(s)
 		time.Sleep(68 * day)
-		d := must(s.compare(nil))
-		if !slices.Equal(d.forget, []string{pki.Serial(first)}) || !slices.Equal(d.add, []string{pki.Serial(thiefs)[:16], pki.Serial(thiefs)}) {
-			t.Errorf("a week after the first has expired: %+v", d)
+		l.sync(s)
+		if list := l.list(); len(list) != 3 || slices.Contains(list, pki.Serial(first)) || !slices.Contains(list, pki.Serial(thiefs)) {
+			t.Errorf("a week after the first has expired: %v", list)
+		}
+		time.Sleep(30 * day)
+		if l.sync(s); len(l.list()) > 0 || len(must(s.Issue(named(pki.Node, "m"))).Revoked) > 0 {
+			t.Errorf("a week after both have: %v", l.list())
 		}
 	})
 }
@@ -184,9 +188,9 @@ func TestAHolderCannotGrowWithoutBound(t *testing.T) {
 	s := newStore(t)
 	cert := must(pki.ParseCertificates(must(s.Issue(named(pki.Node, "n"))).Cert))[0]
 	for range maxCertificates - 1 {
-		must(s.renew(cert, someKey(), true))
+		must(s.ask(cert, someKey(), true))
 	}
-	wantRefusal(t, second(s.renew(cert, someKey(), true)), "unexpired certificates")
+	wantRefusal(t, second(s.ask(cert, someKey(), true)), "unexpired certificates")
 }
 
 func TestATokensSecretGoesOnlyToItsAuthority(t *testing.T) {
@@ -251,41 +255,6 @@ func TestARunningProgramRenewsAndLearnsOfRevokedServers(t *testing.T) {
 	if keep, err := Keeps(t.Context(), broker, must(s.Invite(named(pki.Broker, "b"), time.Hour, address))); keep || err != nil {
 		t.Errorf("enrolling again would keep a revoked identity: %v", err)
 	}
-}
-
-// Release 0.1.0 wrote these in the middle of a rotation, with its clock in the year 2000, so their keys are of no use.
-func TestAReleasedAuthorityTokenAndIdentityStillWork(t *testing.T) {
-	dir := t.TempDir()
-	check(os.CopyFS(dir, os.DirFS("testdata/0.1.0")))
-	synctest.Test(t, func(t *testing.T) {
-		s := must(Open(dir))
-		var holders []string
-		for _, h := range must(s.Holders()) {
-			holders = append(holders, fmt.Sprint(h.Identity, h.Pools, " ", h.State))
-		}
-		want := []string{`broker "gone" [] revoked`, `node "n" [] behind`, `scheduler "s" [p q] good`, `viewer "left" [] revoked`}
-		if !slices.Equal(holders, want) || len(must(s.compare(nil)).add) != 2 {
-			t.Errorf("got %q, with %v revoked", holders, must(s.compare(nil)).add)
-		}
-
-		token := must(ParseToken(string(must(os.ReadFile(filepath.Join(dir, "token"))))))
-		if _, err := s.enrol(token.Secret, "new", someKey()); !errors.Is(err, errUnchecked) {
-			t.Errorf("before the ledger was asked, the token got %v", err)
-		}
-		must(s.level(nil))
-		cas := must(pki.ParseCertificates(must(s.enrol(token.Secret, "new", someKey())).CA))
-		if len(cas) != 2 || pinOf(cas[0]) != token.Pin || token.Address != "ca.test:7402" {
-			t.Errorf("the token %+v led to %d CAs", token, len(cas))
-		}
-
-		old := must(pki.Load(filepath.Join(dir, "identity")))
-		renewed := must(s.renew(old.Certificate(), someKey(), true))
-		cert := must(pki.ParseCertificates(renewed.Cert))[0]
-		if !reflect.DeepEqual(must(pki.IdentityOf(cert)), old.Identity()) || cert.VerifyHostname("s.test") != nil ||
-			!bytes.Equal(renewed.Revoked, must(pki.ReadBundle(old.Folder())).Revoked) {
-			t.Errorf("%v was renewed as %v for %v, to refuse %q", old.Identity(), cert.Subject, cert.DNSNames, renewed.Revoked)
-		}
-	})
 }
 
 func FuzzParseToken(f *testing.F) {

@@ -85,18 +85,10 @@ func Enrol(ctx context.Context, token Token, name, dir string) error {
 		return err
 	}
 	authority := dial(token.Address, pki.PinnedTLS(token.pins))
-	old, unreadable := pki.Load(dir)
 	return pki.Update(dir, func() (pki.Bundle, error) {
 		var last error
 		for first := true; first || mono.Sleep(ctx, jitter(leastRetry)) == nil; first = false {
-			call := &pb.EnrolRequest{Secret: token.Secret, Name: name, CertificateRequest: request}
-			reply, err := authority.Enrol(ctx, call)
-			if connect.CodeOf(err) == connect.CodePermissionDenied && token.Name == "" && unreadable == nil {
-				// A restored authority gives a name back to the node that shows it. A dead certificate would fail the handshake.
-				if again, problem := dial(token.Address, token.showing(old)).Enrol(ctx, call); problem == nil || connect.IsWireError(problem) {
-					reply, err = again, problem
-				}
-			}
+			reply, err := authority.Enrol(ctx, &pb.EnrolRequest{Secret: token.Secret, Name: name, CertificateRequest: request})
 			switch err = plainly(token.Address, err); {
 			case err == nil:
 				b, err := bundleOf(reply.GetFolder(), keyPEM)
@@ -147,18 +139,13 @@ func (t Token) answers(ctx context.Context) bool {
 	return err == nil
 }
 
-// showing returns a config for the authority that made t, with a certificate.
-func (t Token) showing(old *pki.Credentials) *tls.Config {
-	config := pki.PinnedTLS(t.pins)
-	config.GetClientCertificate = old.ClientTLSFor(pki.Authority).GetClientCertificate
-	return config
-}
-
 // rejects reports whether the authority that made t ends a handshake with these credentials, as it does for a certificate that
 // is revoked, expired, or from a CA that it has dropped. In TLS 1.3 a client hears of that only at its first read.
 func (t Token) rejects(ctx context.Context, old *pki.Credentials) bool {
 	const patience = 3 * time.Second
-	conn, err := (&tls.Dialer{Config: t.showing(old)}).DialContext(ctx, "tcp", t.Address)
+	config := pki.PinnedTLS(t.pins)
+	config.GetClientCertificate = old.ClientTLSFor(pki.Authority).GetClientCertificate
+	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", t.Address)
 	if err != nil {
 		return false
 	}

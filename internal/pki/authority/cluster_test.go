@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"testing"
 
 	"sublet.example/sublet/client"
@@ -30,10 +31,20 @@ func issue(s *authority.Store, role pki.Role, name string) *pki.Credentials {
 }
 
 func publish(t *testing.T, s *authority.Store, c *benchtest.Cluster) {
-	publisher := authority.Publisher{Store: s, Brokers: c.Brokers}
-	if err := publisher.Publish(t.Context()); err != nil {
-		t.Fatal(err)
-	}
+	syncer := authority.Syncer{Store: s, Brokers: c.Brokers}
+	c.Await("the file and the ledger agree", func() bool { return syncer.Sync(t.Context()) == nil })
+}
+
+func listed(t *testing.T, c *benchtest.Cluster) []string {
+	operators := client.NewOperators(c.Brokers, c.TLS(pki.Operator, "o"), nil)
+	return must(client.Call(t.Context(), operators, rpc.OperatorServiceClient.ListRevoked, &pb.ListRevokedRequest{})).GetSerials()
+}
+
+// revokeSerial does what an operator's command does, and waits until the broker knows.
+func revokeSerial(t *testing.T, c *benchtest.Cluster, serial string) {
+	operators := client.NewOperators(c.Brokers, c.TLS(pki.Operator, "o"), nil)
+	must(client.Call(t.Context(), operators, rpc.OperatorServiceClient.Revoke, &pb.RevokeRequest{Serials: []string{serial}}))
+	c.Await("the broker lists it", func() bool { return slices.Contains(listed(t, c), serial) })
 }
 
 func TestASerialRevokedThroughABrokerIsNotRenewed(t *testing.T) {

@@ -54,7 +54,7 @@ func (s *Server) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	published := 0.0
-	if s.published.Load() {
+	if over, err := s.lastSyncErr(); over && err == nil {
 		published = 1
 	}
 	out <- prometheus.MustNewConstMetric(publishedDesc, prometheus.GaugeValue, published)

@@ -1,10 +1,10 @@
 package authority
 
 import (
-	"crypto/x509"
-	"slices"
+	"cmp"
 
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/pki/registry"
 )
 
 // unnamedPool is the one that a node may join if its certificate names none.
@@ -15,23 +15,7 @@ const unnamedPool = "default"
 func (s *Store) AllowPools(nodes, pools []string) error {
 	return s.update(func(t *tx) error {
 		for _, name := range nodes {
-			var h holder
-			id := pki.Identity{Role: pki.Node, Name: name}
-			found, err := t.get(holdersBucket, keyOf(id), &h)
-			if err != nil {
-				return err
-			}
-			if !found {
-				return refuse("%v has never enrolled, so nothing was changed", id)
-			}
-			if len(h.Pools) == 0 {
-				h.Pools = []string{unnamedPool}
-			}
-			h.Pools = distinct(slices.Concat(h.Pools, pools))
-			if err := checkRequest(h.Request); err != nil {
-				return err
-			}
-			if err := t.put(holdersBucket, keyOf(id), h); err != nil {
+			if err := t.allowPools(pki.Identity{Role: pki.Node, Name: name}, pools); err != nil {
 				return err
 			}
 		}
@@ -39,9 +23,19 @@ func (s *Store) AllowPools(nodes, pools []string) error {
 	})
 }
 
-func distinct(pools []string) []string { return slices.Compact(slices.Sorted(slices.Values(pools))) }
-
-// outgrew reports whether h's pools have changed since a certificate was issued.
-func (h *holder) outgrew(shown *x509.Certificate) bool {
-	return !slices.Equal(distinct(h.Pools), distinct(shown.Subject.Organization))
+func (t *tx) allowPools(id pki.Identity, pools []string) error {
+	h, err := t.holder(id.Subject())
+	if len(h.Certificates) == 0 {
+		return cmp.Or(err, refuse("%v has never enrolled, so nothing was changed", id))
+	}
+	for i, c := range h.Certificates {
+		if len(c.Pools) == 0 {
+			c.Pools = []string{unnamedPool}
+		}
+		h.Certificates[i].Pools = registry.Union(c.Pools, pools)
+		if err := checkRequest(pki.Request{Identity: h.identity(h.Certificates[i].Pools)}); err != nil {
+			return err
+		}
+	}
+	return t.recordCertificates(h.Subject, h.Certificates...)
 }

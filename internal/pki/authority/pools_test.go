@@ -17,7 +17,7 @@ func TestANodeThatIsAllowedAPoolGetsANewCertificateOnce(t *testing.T) {
 			t.Errorf("renewed %v, want %v: %v", renewed, want, err)
 		}
 	}
-	if got := distinct(node.Identity().Pools); !slices.Equal(got, []string{"database", "default", "web"}) {
+	if got := slices.Sorted(slices.Values(node.Identity().Pools)); !slices.Equal(got, []string{"database", "default", "web"}) {
 		t.Errorf("got the pools %v", got)
 	}
 }

@@ -13,7 +13,7 @@ func TestARefusedRenewalWritesNothing(t *testing.T) {
 	cert := leaf(s.Issue(fired))
 	must(s.Revoke(fired.Identity))
 	before := must(os.ReadFile(s.path))
-	wantRefusal(t, second(s.renew(cert, someKey(), false)), "revoked")
+	wantRefusal(t, second(s.ask(cert, someKey(), false)), "revoked")
 	if !bytes.Equal(before, must(os.ReadFile(s.path))) {
 		t.Error("the file has changed")
 	}

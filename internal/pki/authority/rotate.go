@@ -1,9 +1,12 @@
 package authority
 
 import (
+	"crypto/x509"
 	"fmt"
+	"slices"
 	"strings"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -23,6 +26,9 @@ type head struct {
 	Format int
 	CAs    []keyPair // Oldest first. Two, unless the phase is Steady.
 	Stage  int       // Counts changes of phase.
+	Served bool      `json:",omitempty"` // A server has run on the file.
+	// Converted is set in a file that release 0.3.0 has had.
+	Converted *conversion `json:",omitempty"`
 }
 
 type keyPair struct{ Cert, Key string }
@@ -51,6 +57,18 @@ func (h head) trust() (pem []byte) {
 		pem = append(pem, pair.Cert...)
 	}
 	return pem
+}
+
+// trustID differs between any two phases. Unlike the count of them, it means the same after a restore.
+func (h head) trustID() string { return digest(append(h.trust(), h.signing().Cert...))[:idLength] }
+
+// issuerID names a CA by what the certificates that it signs say of it.
+func issuerID(subject, keyID []byte) string { return digest(slices.Concat(subject, keyID))[:idLength] }
+
+// issuerIDs has that of each CA that is trusted, oldest first.
+func (h head) issuerIDs() []string {
+	cas, _ := pki.ParseCertificates(h.trust()) // Each was parsed before it was stored.
+	return apipb.Each(cas, func(ca *x509.Certificate) string { return issuerID(ca.RawSubject, ca.SubjectKeyId) })
 }
 
 // BehindError is why a rotation can't go on yet.

@@ -31,12 +31,13 @@ import (
 
 const (
 	selfLifetime = 48 * time.Hour
-	// refreshEvery is how soon the server follows a step of a rotation, and publishEvery how soon the two lists of
-	// revoked serials are levelled.
+	// refreshEvery is how soon the server follows a step of a rotation, and syncEvery how soon the file and the ledger agree.
 	refreshEvery = time.Second
-	publishEvery = 5 * time.Second
-	// markWait is how long an enrolment or a renewal waits for a ledger that was there at the last try.
-	markWait = 2 * time.Second
+	syncEvery    = 5 * time.Second
+	// syncWait is how long a call waits for a ledger that it can't do without. It leaves time for two such waits in an exchange.
+	syncWait = 12 * time.Second
+	// courtesyWait is how long a call that can do without the ledger waits for it.
+	courtesyWait = 2 * time.Second
 
 	maxConns   = 1024
 	maxRequest = 8 << 10 // Bytes.
@@ -59,11 +60,11 @@ type Server struct {
 	// ForMetrics is the same identity, and follows each revocation. The other lets a revoked holder in to be told so.
 	ForMetrics *pki.Credentials
 
-	calls      calls
-	warnings   *rate.Limiter
-	hurries    *rate.Limiter   // Of marks for tokens with no name. A whole fleet may enrol at once, and every agent is sent each mark.
-	published  atomic.Bool     // The last Publish succeeded.
-	publishNow chan chan error // Each gets the outcome of a Publish, and has room for it.
+	calls    calls
+	warnings *rate.Limiter
+	syncer   Syncer
+	syncNow  chan chan error       // Each gets the outcome of a Sync, and has room for it.
+	lastSync atomic.Pointer[error] // Nil until the first is over.
 
 	mu    sync.Mutex
 	stage int // That Credentials are from.
@@ -71,18 +72,18 @@ type Server struct {
 
 // NewServer fails if the CA can't sign.
 func NewServer(o Options) (*Server, error) {
-	bundle, stage, err := o.Store.self(pki.Authority)
-	if err != nil {
+	if err := o.Store.noteServed(); err != nil {
 		return nil, err
 	}
-	if err := o.Store.noteServed(); err != nil {
+	bundle, stage, err := o.Store.self(pki.Authority)
+	if err != nil {
 		return nil, err
 	}
 	credentials, err := bundle.Credentials()
 	forMetrics, _ := bundle.Credentials() // It fails just as the first does.
 	return &Server{
-		Options: o, Credentials: credentials, ForMetrics: forMetrics, warnings: rate.NewLimiter(1, 20), publishNow: make(chan chan error), stage: stage,
-		hurries: rate.NewLimiter(rate.Every(publishEvery), 1),
+		Options: o, Credentials: credentials, ForMetrics: forMetrics, warnings: rate.NewLimiter(1, 20), stage: stage,
+		syncer: Syncer{Store: o.Store, Brokers: o.Brokers}, syncNow: make(chan chan error),
 	}, err
 }
 
@@ -96,7 +97,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	web.SetKeepAlivesEnabled(false)
 	door := tlslisten.Open(listener, tlslisten.Options{Credentials: s.Credentials, TLS: s.Credentials.OpenServerTLS(), Limit: maxConns})
 	group, running := errgroup.WithContext(ctx)
-	context.AfterFunc(running, func() { _ = door.Close() })
+	web.BaseContext = func(net.Listener) context.Context { return running }
+	group.Go(func() error { // No call uses the file once Serve has returned.
+		<-running.Done()
+		ending, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockWait)
+		defer cancel()
+		return errors.Join(door.Close(), web.Shutdown(ending))
+	})
 	group.Go(func() error {
 		for mono.Sleep(running, refreshEvery) == nil {
 			s.refresh()
@@ -104,7 +111,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return nil
 	})
 	group.Go(func() error {
-		s.keepPublishing(running)
+		s.keepSyncing(running)
 		return nil
 	})
 	group.Go(func() error { return fmt.Errorf("serve %v: %w", door.Addr(), web.Serve(door)) })
@@ -130,38 +137,41 @@ func (s *Server) refresh() {
 	}
 }
 
-func (s *Server) keepPublishing(ctx context.Context) {
-	publisher := Publisher{Store: s.Store, Brokers: s.Brokers}
-	var waiting []chan error
-	for first := true; ; first = false {
-		err := publisher.Publish(ctx)
-		switch was := s.published.Swap(err == nil); {
-		case err == nil && !was:
+func (s *Server) keepSyncing(ctx context.Context) {
+	for waiting := []chan error(nil); ctx.Err() == nil; waiting = s.nextWaiting(ctx) {
+		err := s.syncer.Sync(ctx)
+		switch last := s.lastSync.Swap(&err); {
+		case last != nil && (*last == nil) == (err == nil), ctx.Err() != nil:
+		case err == nil:
 			s.Log.Info("the ledger has every revocation")
-		case err != nil && (was || first) && ctx.Err() == nil:
+		default:
 			s.Log.Warn("can't pass revocations to the ledger; trying on", "cause", err)
 		}
-		s.Store.asking.Store(false)
 		for _, done := range waiting {
 			done <- err
 		}
-		if waiting = s.nextWaiting(ctx); ctx.Err() != nil {
-			return
-		}
 	}
+}
+
+// lastSyncErr returns the outcome of the last Sync, if one is over.
+func (s *Server) lastSyncErr() (over bool, err error) {
+	if last := s.lastSync.Load(); last != nil {
+		return true, *last
+	}
+	return false, nil
 }
 
 // nextWaiting returns once a try is due, with all the calls that wait for one.
 func (s *Server) nextWaiting(ctx context.Context) (waiting []chan error) {
 	select {
 	case <-ctx.Done():
-	case done := <-s.publishNow:
+	case done := <-s.syncNow:
 		waiting = append(waiting, done)
-	case <-time.After(publishEvery):
+	case <-time.After(syncEvery):
 	}
 	for len(waiting) < maxConns {
 		select {
-		case done := <-s.publishNow:
+		case done := <-s.syncNow:
 			waiting = append(waiting, done)
 		default:
 			return waiting
@@ -170,20 +180,20 @@ func (s *Server) nextWaiting(ctx context.Context) (waiting []chan error) {
 	return waiting
 }
 
-// awaitPublish waits for a try that begins after the call, or for markWait, and reports whether one succeeded.
-func (s *Server) awaitPublish(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, markWait)
+// awaitSync returns the outcome of a Sync that begins after the call.
+func (s *Server) awaitSync(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	done := make(chan error, 1)
 	select {
-	case s.publishNow <- done:
+	case s.syncNow <- done:
 	case <-ctx.Done():
 	}
 	select {
 	case err := <-done:
-		return err == nil
+		return err
 	case <-ctx.Done():
-		return false
+		return errors.New("no broker has answered in time")
 	}
 }
 
@@ -209,20 +219,9 @@ type caller struct {
 type service struct{ *Server }
 
 func (s service) Enrol(ctx context.Context, r *pb.EnrolRequest) (*pb.EnrolResponse, error) {
-	var d doubt
-	folder, err := s.answer(ctx, enrolCall, r.GetCertificateRequest(), func(key crypto.PublicKey) (_ pki.Bundle, err error) {
-		node := pki.Identity{Role: pki.Node, Name: r.GetName()}
-		if d, err = s.Store.doubt(r.GetSecret(), node, digestKey(key)); d == nameMayBeTaken {
-			err = s.checkUnused(ctx, node, ctx.Value(peerKey{}).(caller).tls.PeerCertificates)
-		}
-		if err != nil {
-			return pki.Bundle{}, err
-		}
-		return s.Store.enrol(r.GetSecret(), r.GetName(), key)
+	folder, err := s.answer(ctx, enrolCall, r.GetCertificateRequest(), func(key crypto.PublicKey) (pki.Bundle, error) {
+		return s.enrol(ctx, r.GetSecret(), r.GetName(), key)
 	})
-	if err == nil && s.published.Load() && s.Store.owesMark() && (d == hasName || s.hurries.Allow()) {
-		s.awaitPublish(ctx)
-	}
 	return &pb.EnrolResponse{Folder: folder}, err
 }
 
@@ -232,7 +231,7 @@ func (s service) Renew(ctx context.Context, r *pb.RenewRequest) (*pb.RenewRespon
 		if len(chain) == 0 {
 			return pki.Bundle{}, refuse("renewal needs a certificate")
 		}
-		return s.Store.answerRenewal(chain[0], key, r.GetNow(), func() bool { return s.published.Load() && s.awaitPublish(ctx) })
+		return s.renew(ctx, chain[0], key, r.GetNow())
 	})
 	return &pb.RenewResponse{Folder: folder, AskAgainMillis: uint32(s.AskEvery.Milliseconds())}, err
 }
@@ -250,7 +249,7 @@ func (s service) answer(ctx context.Context, call call, request []byte, do func(
 		s.calls[call][refused].Add(1)
 		s.warn("refused", "call", callNames[call], "from", from, "cause", err)
 		return nil, connect.NewError(connect.CodePermissionDenied, err)
-	case errors.Is(err, errUnchecked), errors.Is(err, errNameUnchecked):
+	case errors.Is(err, errNeedsLedger):
 		s.calls[call][failed].Add(1)
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	case err != nil:
@@ -263,7 +262,9 @@ func (s service) answer(ctx context.Context, call call, request []byte, do func(
 		s.calls[call][signed].Add(1)
 		s.refresh() // The holder may come straight back with it.
 		if certs, err := pki.ParseCertificates(b.Cert); err == nil {
-			s.Log.Info("signed", "call", callNames[call], "from", from, "subject", certs[0].Subject, "serial", pki.Serial(certs[0]))
+			subject := certs[0].Subject
+			subject.Names = nil // They would print its origin in hexadecimal.
+			s.Log.Info("signed", "call", callNames[call], "from", from, "subject", subject, "serial", pki.Serial(certs[0]))
 		}
 	}
 	return &pb.Folder{Certificate: b.Cert, Trust: b.CA, Revoked: strings.Fields(string(b.Revoked))}, nil

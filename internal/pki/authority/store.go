@@ -6,6 +6,7 @@
 package authority
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,31 +20,29 @@ import (
 	"go.etcd.io/bbolt"
 
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/pki/registry"
 )
 
 const (
 	// File is all of an authority's state, the CA's key included.
 	File   = "authority.db"
-	format = 1
+	format = 2
 	// lockWait is how long one use of the file waits for another process's.
 	lockWait = 10 * time.Second
 )
 
 // The buckets. Values are JSON.
 const (
-	headBucket    = "head"    // One head, under headKey, and perhaps the other keys below.
-	holdersBucket = "holders" // ROLE/NAME: Holder.
-	tokensBucket  = "tokens"  // ID: Invitation.
-	// SERIAL: when the certificate expires. Those of servers, viewers and operators are apart because every holder is sent them.
-	revokedServersBucket = "revoked-servers"
-	revokedClientsBucket = "revoked-clients"
+	headBucket   = "head"   // One head, under headKey, and one progress, under progressKey.
+	tokensBucket = "tokens" // ID: invitation.
+	// registryBucket is the copy of the ledger's tables, by [registry.Row.Key]. unsentBucket has the keys of the rows that
+	// say more than the ledger is known to.
+	registryBucket, unsentBucket = "registry", "unsent"
+	// Serial numbers and families, each with the time at which its certificates have expired. Those of servers, viewers
+	// and operators are apart because every holder is sent them.
+	revokedServersBucket, revokedClientsBucket = "revoked-servers", "revoked-clients"
 
-	headKey = "head"
-	// uncheckedKey, in the head's bucket, has the revocations by name that have not been compared with the ledger's list.
-	uncheckedKey = "unchecked"
-	spendingKey  = "spending"
-	servedKey    = "served"
-	onTrustKey   = "on-trust" // Whether any certificate has FallsWith.
+	headKey, progressKey = "head", "progress"
 )
 
 // RefusalError is an error for which the caller is to blame. Nothing was changed.
@@ -57,10 +56,8 @@ type Store struct {
 	path string
 	mu   sync.RWMutex // The file's lock is polled, so goroutines queue here.
 
-	opened      mark
-	levelled    atomic.Pointer[mark] // The mark, when it was last compared with the ledger's.
-	neverServed bool                 // This server is the file's first.
-	asking      atomic.Bool          // Its first try at the ledger is not over.
+	freshness freshness
+	converted atomic.Bool
 }
 
 // Init makes an authority in a folder that has none.
@@ -95,7 +92,7 @@ func writeFirst(path string, first keyPair) error {
 	}
 	defer db.Close()
 	return db.Update(func(raw *bbolt.Tx) error {
-		for _, name := range []string{headBucket, holdersBucket, tokensBucket, revokedServersBucket, revokedClientsBucket} {
+		for _, name := range []string{headBucket, tokensBucket, registryBucket, unsentBucket, revokedServersBucket, revokedClientsBucket} {
 			if _, err := raw.CreateBucket([]byte(name)); err != nil {
 				return err
 			}
@@ -106,8 +103,8 @@ func writeFirst(path string, first keyPair) error {
 
 // Open checks that a folder holds an authority.
 func Open(dir string) (*Store, error) {
-	s := &Store{path: filepath.Join(dir, File), opened: mark(time.Now().UnixNano())}
-	err := s.view(func(*tx) error { return nil })
+	s := &Store{path: filepath.Join(dir, File), freshness: freshness{since: registry.TimeOf(time.Now())}}
+	err := s.transact(read, func(*tx) error { return nil })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, refuse("%s holds no CA: run this on the CA's machine, or run 'sublet pki init' first", dir)
 	}
@@ -117,52 +114,94 @@ func Open(dir string) (*Store, error) {
 // tx is one transaction, at one time.
 type tx struct {
 	*bbolt.Tx
-	head head
-	now  time.Time
+	head    head
+	now     registry.Time
+	issuers func() []string // The head's issuerIDs, which take a while to work out.
 }
 
+// Converted reports whether this Store has given the file a format that a server of the release before can't read.
+func (s *Store) Converted() bool { return s.converted.Load() }
+
+// view shows f the file in the present format, and leaves an older one as it is.
 func (s *Store) view(f func(*tx) error) error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.transact(true, (*bbolt.DB).View, f)
+	older := false
+	err := s.transact(read, func(t *tx) error {
+		if older = t.head.Format < format; older {
+			return nil
+		}
+		return f(t)
+	})
+	if older {
+		return s.transact(rehearse, converting(f))
+	}
+	return err
 }
 
 // update changes nothing if f returns an error.
 func (s *Store) update(f func(*tx) error) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.transact(false, (*bbolt.DB).Update, f)
+	return s.transact(write, func(t *tx) error {
+		if t.head.Format < format {
+			t.OnCommit(func() { s.converted.Store(true) })
+		}
+		return converting(f)(t)
+	})
 }
 
-func (s *Store) transact(readOnly bool, run func(*bbolt.DB, func(*bbolt.Tx) error) error, f func(*tx) error) error {
+// access is what a transaction may do.
+type access int
+
+const (
+	read     access = iota
+	write           // It commits unless it fails.
+	rehearse        // It may write, and never commits.
+)
+
+func (s *Store) transact(a access, f func(*tx) error) error {
+	lock := sync.Locker(&s.mu)
+	if a == read {
+		lock = s.mu.RLocker()
+	}
+	lock.Lock()
+	defer lock.Unlock()
 	neverCreate := func(name string, flag int, mode os.FileMode) (*os.File, error) {
 		return os.OpenFile(name, flag&^os.O_CREATE, mode)
 	}
-	db, err := bbolt.Open(s.path, 0o600, &bbolt.Options{ReadOnly: readOnly, Timeout: lockWait, OpenFile: neverCreate})
+	db, err := bbolt.Open(s.path, 0o600, &bbolt.Options{ReadOnly: a == read, Timeout: lockWait, OpenFile: neverCreate})
 	if err != nil {
 		return fmt.Errorf("the CA's file: %w", err)
 	}
 	defer db.Close()
-	return run(db, func(raw *bbolt.Tx) error {
-		t := &tx{Tx: raw, now: time.Now()}
-		if raw.Bucket([]byte(headBucket)) != nil {
-			if _, err := t.get(headBucket, headKey, &t.head); err != nil {
-				return err
-			}
-		}
-		if t.head.Format != format {
-			return fmt.Errorf("%s has format %d, and this version reads only %d", s.path, t.head.Format, format)
-		}
-		return f(t)
-	})
+	raw, err := db.Begin(a != read)
+	if err != nil {
+		return fmt.Errorf("the CA's file: %w", err)
+	}
+	defer raw.Rollback() //nolint:errcheck // It fails only after a commit.
+	t := &tx{Tx: raw, now: registry.TimeOf(time.Now())}
+	if _, err := t.get(headBucket, headKey, &t.head); err != nil {
+		return err
+	}
+	if t.head.Format < 1 || t.head.Format > format {
+		return fmt.Errorf("%s has format %d, and this version reads only 1 to %d", s.path, t.head.Format, format)
+	}
+	t.issuers = sync.OnceValue(t.head.issuerIDs)
+	s.freshness.watch(t)
+	if err := f(t); err != nil || a != write {
+		return err
+	}
+	return raw.Commit()
 }
 
+// get finds nothing in a bucket that the file's format lacks.
 func (t *tx) get(bucket, key string, into any) (found bool, err error) {
-	value := t.Bucket([]byte(bucket)).Get([]byte(key))
-	if value == nil {
+	if !t.has(bucket, key) {
 		return false, nil
 	}
-	return true, json.Unmarshal(value, into)
+	return true, json.Unmarshal(t.Bucket([]byte(bucket)).Get([]byte(key)), into)
+}
+
+func (t *tx) has(bucket, key string) bool {
+	b := t.Bucket([]byte(bucket))
+	return b != nil && b.Get([]byte(key)) != nil
 }
 
 func (t *tx) put(bucket, key string, value any) error {
@@ -180,11 +219,15 @@ type entry[T any] struct {
 	value T
 }
 
-// all returns a bucket in the order of its keys.
-func all[T any](t *tx, bucket string) (entries []entry[T], err error) {
-	err = t.Bucket([]byte(bucket)).ForEach(func(key, value []byte) error {
-		entries = append(entries, entry[T]{key: string(key)})
-		return json.Unmarshal(value, &entries[len(entries)-1].value)
-	})
-	return entries, err
+// all returns those of a bucket's entries whose keys have a prefix, in the order of the keys.
+func all[T any](t *tx, bucket, prefix string) (entries []entry[T], err error) {
+	cursor := t.Bucket([]byte(bucket)).Cursor()
+	for key, value := cursor.Seek([]byte(prefix)); key != nil && bytes.HasPrefix(key, []byte(prefix)); key, value = cursor.Next() {
+		e := entry[T]{key: string(key)}
+		if err := json.Unmarshal(value, &e.value); err != nil {
+			return nil, fmt.Errorf("%s in %s: %w", key, bucket, err)
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
 }

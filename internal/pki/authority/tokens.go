@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/pki/registry"
 )
 
 const (
@@ -71,8 +72,7 @@ type Invitation struct {
 type invitation struct {
 	Invitation
 	Digest string // Of the secret.
-	Key    string // A digest of the key that last used it.
-	Made   mark
+	Made   registry.Time
 }
 
 // Invite makes a token that lasts for ttl, for the authority at an address.
@@ -91,36 +91,79 @@ func (s *Store) Invite(r pki.Request, ttl time.Duration, address string) (token 
 		return token, err
 	}
 	token = Token{Role: r.Role, Name: r.Name, Address: address, Secret: rand.Text()}
-	err = s.update(func(t *tx) error {
+	err = s.transact(write, func(t *tx) error { // Tokens are alike in both formats, so a server of 0.3.0 goes on working.
 		ca, err := t.head.signer()
 		if err != nil {
 			return err
 		}
+		revocation, err := t.revocation(r.Subject())
+		if err != nil {
+			return err
+		}
+		if err := t.dropTokens(func(i invitation) bool { return i.expired(t.now) }); err != nil {
+			return err
+		}
 		token.Pin = pinOf(ca.Certificate())
 		sum := digest([]byte(token.Secret))
-		record := invitation{Invitation: Invitation{ID: sum[:idLength], Request: r, Expires: t.now.Add(ttl)}, Digest: sum, Made: mark(t.now.UnixNano())}
-		return cmp.Or(t.dropTokens(func(i invitation) bool { return !t.now.Before(i.Expires) }), t.put(tokensBucket, record.ID, record))
+		public := Invitation{ID: sum[:idLength], Request: r, Expires: t.now.Add(ttl).Time()}
+		return t.put(tokensBucket, public.ID, invitation{public, sum, max(t.now, revocation.Before)})
 	})
 	return token, err
 }
 
+func (i invitation) expired(now registry.Time) bool { return now >= registry.TimeOf(i.Expires) }
+
+// spend records that only a key may use the token again, or none if the key is empty.
+func (t *tx) spend(i invitation, key string) error {
+	return t.record(registry.Row{Token: &registry.SpentToken{ID: i.ID, Key: key, Expires: registry.TimeOf(i.Expires)}})
+}
+
 func (t *tx) dropTokens(match func(invitation) bool) error {
-	entries, err := all[invitation](t, tokensBucket)
+	entries, err := all[invitation](t, tokensBucket, "")
+	if err != nil {
+		return err
+	}
 	for _, e := range entries {
-		if match(e.value) {
-			err = cmp.Or(err, t.delete(tokensBucket, e.key))
+		if !match(e.value) {
+			continue
+		}
+		if err := t.delete(tokensBucket, e.key); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+var errNoSuchToken = refuse("the token is unknown, withdrawn or expired")
+
+// checkUse refuses a token that a key may not use. A restored file has tokens that only the registry knows to be dead.
+// The key that has used a token may ask again, since an answer can be lost.
+func (t *tx) checkUse(i invitation, key string) error {
+	spent, err := t.row(registry.TokenKeys + i.ID)
+	if err != nil {
+		return err
+	}
+	revocation, err := t.revocation(i.Subject())
+	switch {
+	case err != nil:
+		return err
+	case i.expired(t.now) || i.Made < revocation.Before || spent.Token != nil && spent.Token.Key == "":
+		return errNoSuchToken
+	case spent.Token != nil && spent.Token.Key != key:
+		return refuse("the token has been used")
+	}
+	return nil
 }
 
 // Invitations returns the tokens that can still be used.
 func (s *Store) Invitations() (list []Invitation, err error) {
 	err = s.view(func(t *tx) error {
-		entries, err := all[invitation](t, tokensBucket)
+		entries, err := all[invitation](t, tokensBucket, "")
 		for _, e := range entries {
-			if i := e.value.Invitation; t.now.Before(i.Expires) && (i.Name == "" || i.Uses == 0) {
-				list = append(list, i)
+			if err := t.checkUse(e.value, ""); err == nil {
+				list = append(list, e.value.Invitation)
+			} else if !errors.As(err, new(RefusalError)) {
+				return err
 			}
 		}
 		return err
@@ -131,65 +174,72 @@ func (s *Store) Invitations() (list []Invitation, err error) {
 // Withdraw ends a token early. What it has enrolled stays.
 func (s *Store) Withdraw(id string) error {
 	return s.update(func(t *tx) error {
-		if found, err := t.get(tokensBucket, id, new(invitation)); !found {
+		var i invitation
+		if found, err := t.get(tokensBucket, id, &i); !found || err != nil {
 			return cmp.Or(err, refuse("no token has the id %q", id))
 		}
-		return cmp.Or(t.delete(tokensBucket, id), t.noteSpent())
+		if err := t.delete(tokensBucket, id); err != nil {
+			return err
+		}
+		return t.spend(i, "")
 	})
 }
 
-func (t *tx) invitation(secret string) (i invitation, err error) {
+// invitation returns the token that has a secret, if a key may use it.
+func (t *tx) invitation(secret, key string) (i invitation, err error) {
 	sum := digest([]byte(secret))
 	if _, err := t.get(tokensBucket, sum[:idLength], &i); err != nil {
 		return i, err
 	}
-	if subtle.ConstantTimeCompare([]byte(sum), []byte(i.Digest)) == 0 || !t.now.Before(i.Expires) {
-		return i, refuse("the token is unknown, withdrawn or expired")
+	if subtle.ConstantTimeCompare([]byte(sum), []byte(i.Digest)) == 0 {
+		return i, errNoSuchToken
 	}
-	return i, nil
+	return i, t.checkUse(i, key)
 }
 
+// invitation only reads, so that a stranger never takes the writers' lock.
+func (s *Store) invitation(secret string, key crypto.PublicKey) (i invitation, err error) {
+	err = s.view(func(t *tx) (err error) {
+		i, err = t.invitation(secret, digestKey(key))
+		return err
+	})
+	return i, err
+}
+
+// enrol goes by the file alone. The caller sees to it that the file is fresh enough for the token.
 func (s *Store) enrol(secret, name string, key crypto.PublicKey) (b pki.Bundle, err error) {
-	// A stranger never takes the writers' lock.
-	if err := s.view(func(t *tx) error { _, err := t.invitation(secret); return err }); err != nil {
-		return b, err
-	}
 	err = s.update(func(t *tx) error {
-		i, err := t.invitation(secret)
+		i, err := t.invitation(secret, digestKey(key))
 		if err != nil {
 			return err
 		}
 		r := i.Request
 		r.Name = cmp.Or(r.Name, name)
-		if err := cmp.Or(checkRequest(r), t.mayUse(i, r.Identity, digestKey(key)), s.vouchFor(t, i)); err != nil {
+		if err := checkRequest(r); err != nil {
+			return err
+		}
+		if i.Name == "" {
+			err = t.checkFree(r.Identity, digestKey(key))
+		} else {
+			err = t.spend(i, digestKey(key))
+		}
+		if err != nil {
 			return err
 		}
 		if b, err = t.admit(r, key); err != nil {
 			return err
 		}
-		i.Uses, i.Key = i.Uses+1, digestKey(key)
-		if i.Name != "" {
-			err = t.noteSpent()
-		}
-		return cmp.Or(err, t.put(tokensBucket, i.ID, i))
+		i.Uses++
+		return t.put(tokensBucket, i.ID, i)
 	})
 	return b, err
 }
 
-// mayUse lets the same key ask again, since an answer can be lost.
-func (t *tx) mayUse(i invitation, id pki.Identity, key string) error {
-	if i.Name != "" {
-		if i.Uses > 0 && i.Key != key {
-			return refuse("the token has been used")
-		}
-		return nil
-	}
-	var h holder
-	if _, err := t.get(holdersBucket, keyOf(id), &h); err != nil {
-		return err
-	}
-	if slices.ContainsFunc(h.Certificates, func(c certificate) bool { return c.good(t.now) && !c.Lost && c.Key != key }) { // See names.go for those.
+// checkFree refuses a name that has a good certificate for another key.
+func (t *tx) checkFree(id pki.Identity, key string) error {
+	h, err := t.holder(id.Subject())
+	if slices.ContainsFunc(h.Certificates, func(c registry.Certificate) bool { return t.isGood(c) && c.Key != key }) {
 		return refuse("%v is enrolled already; if this machine replaces it, run 'sublet pki revoke node %s' first", id, id.Name)
 	}
-	return nil
+	return err
 }

@@ -39,7 +39,7 @@ func RowFrom(m *pb.Row) (r Row) {
 
 func certificateTo(c Certificate) *pb.Certificate {
 	return &pb.Certificate{
-		Serial: c.Serial, Key: c.Key, Pools: c.Pools, Hosts: c.Hosts, Lifetime: int64(c.Lifetime),
+		Serial: c.Serial, Key: c.Key, Issuer: c.Issuer, Pools: c.Pools, Hosts: c.Hosts, Lifetime: int64(c.Lifetime),
 		Enrolled: int64(c.Enrolled), Issued: int64(c.Issued), Expires: int64(c.Expires),
 		Trust: c.Trust, Parents: c.Parents, Shown: c.Shown, Revoked: c.Revoked,
 	}
@@ -47,7 +47,7 @@ func certificateTo(c Certificate) *pb.Certificate {
 
 func certificateFrom(m *pb.Certificate) Certificate {
 	return Certificate{
-		Serial: m.GetSerial(), Key: m.GetKey(), Pools: m.GetPools(), Hosts: m.GetHosts(), Lifetime: time.Duration(m.GetLifetime()),
+		Serial: m.GetSerial(), Key: m.GetKey(), Issuer: m.GetIssuer(), Pools: m.GetPools(), Hosts: m.GetHosts(), Lifetime: time.Duration(m.GetLifetime()),
 		Enrolled: Time(m.GetEnrolled()), Issued: Time(m.GetIssued()), Expires: Time(m.GetExpires()),
 		Trust: m.GetTrust(), Parents: m.GetParents(), Shown: m.GetShown(), Revoked: m.GetRevoked(),
 	}

@@ -60,6 +60,7 @@ type Holder struct {
 type Certificate struct {
 	Serial string
 	Key    string // A digest of the public key.
+	Issuer string // A digest of the CA that signed it. Empty if unknown.
 
 	// The terms on which it is renewed.
 	Pools, Hosts []string // Sorted.
@@ -74,9 +75,6 @@ type Certificate struct {
 	Shown   bool     // Its holder is known to have received it.
 	Revoked bool
 }
-
-// Good reports whether c is neither revoked nor expired.
-func (c Certificate) Good(now Time) bool { return !c.Revoked && now < c.Expires }
 
 // SpentToken is a join token that was used up or withdrawn.
 type SpentToken struct {
@@ -168,7 +166,7 @@ func (r Row) Merge(other Row) Row {
 func mergeCertificates(all []Certificate) []Certificate {
 	bySerial := map[string]Certificate{}
 	for _, c := range all {
-		bySerial[c.Serial] = c.merge(bySerial[c.Serial])
+		bySerial[c.Serial] = c.Merge(bySerial[c.Serial])
 	}
 	merged := slices.SortedFunc(maps.Values(bySerial), func(a, b Certificate) int {
 		return cmp.Or(cmp.Compare(a.Issued, b.Issued), cmp.Compare(a.Serial, b.Serial))
@@ -179,11 +177,11 @@ func mergeCertificates(all []Certificate) []Certificate {
 	return merged[max(0, len(merged)-MaxCertificates):]
 }
 
-// merge joins two records of one certificate. They differ once it is shown, revoked or allowed a pool, and where one
+// Merge joins two records of one certificate. They differ once it is shown, revoked or allowed a pool, and where one
 // was read from the certificate itself.
-func (c Certificate) merge(o Certificate) Certificate {
+func (c Certificate) Merge(o Certificate) Certificate {
 	return Certificate{
-		Serial: c.Serial, Key: max(c.Key, o.Key),
+		Serial: c.Serial, Key: max(c.Key, o.Key), Issuer: max(c.Issuer, o.Issuer),
 		Pools: Union(c.Pools, o.Pools), Hosts: Union(c.Hosts, o.Hosts), Lifetime: max(c.Lifetime, o.Lifetime),
 		Enrolled: max(c.Enrolled, o.Enrolled), Issued: max(c.Issued, o.Issued), Expires: max(c.Expires, o.Expires),
 		Trust: max(c.Trust, o.Trust), Parents: Union(c.Parents, o.Parents), Shown: c.Shown || o.Shown, Revoked: c.Revoked || o.Revoked,

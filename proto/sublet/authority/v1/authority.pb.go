@@ -240,7 +240,7 @@ type Folder struct {
 	Certificate []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The CAs to trust, in PEM.
 	Trust []byte `protobuf:"bytes,2,opt,name=trust,proto3" json:"trust,omitempty"`
-	// The serial numbers of revoked servers.
+	// The entries of the list of revoked certificates that are about servers, operators and viewers.
 	Revoked       []string `protobuf:"bytes,3,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -400,6 +400,7 @@ type Certificate struct {
 	Parents       []string               `protobuf:"bytes,10,rep,name=parents,proto3" json:"parents,omitempty"`
 	Shown         bool                   `protobuf:"varint,11,opt,name=shown,proto3" json:"shown,omitempty"`
 	Revoked       bool                   `protobuf:"varint,12,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Issuer        string                 `protobuf:"bytes,13,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +517,13 @@ func (x *Certificate) GetRevoked() bool {
 		return x.Revoked
 	}
 	return false
+}
+
+func (x *Certificate) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
 }
 
 type SpentToken struct {
@@ -676,7 +684,7 @@ const file_sublet_authority_v1_registry_proto_rawDesc = "" +
 	"\x06Holder\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12D\n" +
-	"\fcertificates\x18\x03 \x03(\v2 .sublet.authority.v1.CertificateR\fcertificates\"\xad\x02\n" +
+	"\fcertificates\x18\x03 \x03(\v2 .sublet.authority.v1.CertificateR\fcertificates\"\xc5\x02\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
@@ -690,7 +698,8 @@ const file_sublet_authority_v1_registry_proto_rawDesc = "" +
 	"\aparents\x18\n" +
 	" \x03(\tR\aparents\x12\x14\n" +
 	"\x05shown\x18\v \x01(\bR\x05shown\x12\x18\n" +
-	"\arevoked\x18\f \x01(\bR\arevoked\"H\n" +
+	"\arevoked\x18\f \x01(\bR\arevoked\x12\x16\n" +
+	"\x06issuer\x18\r \x01(\tR\x06issuer\"H\n" +
 	"\n" +
 	"SpentToken\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +

@@ -25,7 +25,11 @@ type served struct {
 }
 
 func serve(t *testing.T, dir string, brokers []string) served {
-	store, listener, done := must(authority.Open(dir)), must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
+	return serveAt(t, dir, "127.0.0.1:0", brokers)
+}
+
+func serveAt(t *testing.T, dir, address string, brokers []string) served {
+	store, listener, done := must(authority.Open(dir)), must(net.Listen("tcp", address)), make(chan error)
 	server := must(authority.NewServer(authority.Options{Store: store, Brokers: brokers, Log: slog.New(slog.DiscardHandler)}))
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { done <- server.Serve(ctx, listener) }()
@@ -82,7 +86,8 @@ func TestARestoreBringsBackNoTokenThatWasSpent(t *testing.T) {
 			}
 			defer s.stop()
 			fresh := s.invite(pki.Node, "")
-			if err := s.enrol(token, time.Minute); err == nil || !strings.Contains(err.Error(), "unknown") {
+			why := map[bool]string{true: "withdrawn", false: "has been used"}[story.withdraw]
+			if err := s.enrol(token, time.Minute); err == nil || !strings.Contains(err.Error(), why) {
 				t.Errorf("the spent token got %v", err)
 			}
 			if err := s.enrol(fresh, time.Minute); err != nil {
@@ -108,7 +113,7 @@ func TestABackupFromBeforeTheLedgerWaitsForABrokerThatIsSlow(t *testing.T) {
 	defer frozen.Close()
 	s = serve(t, dir, append([]string{frozen.Addr().String()}, c.Brokers...))
 	defer s.stop()
-	if err := s.enrol(token, time.Minute); err == nil || !strings.Contains(err.Error(), "unknown") {
+	if err := s.enrol(token, time.Minute); err == nil || !strings.Contains(err.Error(), "has been used") {
 		t.Errorf("the spent token got %v", err)
 	}
 }

@@ -23,6 +23,7 @@ from ._errors import (
     Unavailable,
 )
 from ._records import JSON
+from ._revoked import is_listed
 from ._spec import MAX_REQUEST, utf8
 
 _CONNECTIONS = 32
@@ -85,9 +86,9 @@ class _Identity:
             pass
         return self._last
 
-    def revokes(self, serial: str) -> bool:
+    def revokes(self, certificate: JSON) -> bool:
         try:
-            return serial.lower().lstrip("0") in (self._certs / "revoked").read_text().split()
+            return is_listed(certificate, (self._certs / "revoked").read_text().split())
         except FileNotFoundError:
             return False
 
@@ -106,7 +107,7 @@ class _Connection(urllib3.connection.HTTPSConnection):
         roles = [value for part in certificate["subject"] for name, value in part if name == "organizationalUnitName"]
         if roles != ["scheduler"]:
             raise ssl.SSLCertVerificationError(1, f"its certificate's role is {'/'.join(roles)}, not scheduler")
-        if self._identity.revokes(certificate["serialNumber"]):
+        if self._identity.revokes(certificate):
             raise ssl.SSLCertVerificationError(1, "its certificate is revoked")
 
     def send(self, data: Any) -> None:

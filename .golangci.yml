@@ -78,6 +78,15 @@ linters:
           deny:
             - {pkg: sublet.example/sublet/internal/broker, desc: a node reaches a broker only through its link}
             - {pkg: sublet.example/sublet/internal/ledger, desc: a node reaches a broker only through its link}
+        drivers:
+          files: ["**/internal/node/{control,sandbox,rundir,proc,decoy,collapse,output,scratch}/*.go", "!$test"]
+          deny:
+            - {pkg: sublet.example/sublet/internal/node/driver, desc: a driver builds on these}
+        control:
+          files: ["**/internal/node/control/*.go", "!$test"]
+          deny:
+            - {pkg: sublet.example/sublet/internal/node/sandbox, desc: what limits and kills does not know how a container was started}
+            - {pkg: sublet.example/sublet/internal/node/output, desc: what limits and kills does not know how a container was started}
         base:
           files: ["**/internal/base/**", "!$test"]
           list-mode: lax

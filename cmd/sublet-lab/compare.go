@@ -48,7 +48,7 @@ func (c *compareCmd) Run(ctx context.Context, log *slog.Logger) error {
 			if err != nil {
 				return err
 			}
-			if fmt.Println(r.ComparisonRow()); policy == "sublet" {
+			if fmt.Println(r.ComparisonRow()); !baseline.IsPeer(policy) {
 				broke = cmp.Or(broke, r.Err())
 			}
 		}

@@ -39,7 +39,7 @@ func (c *Core) sendOrder(now mono.Time, l *Link) {
 	if l.phase != serving {
 		o.Terms.Version = grant.Version{}
 	}
-	o.Terms.NoSqueeze, o.Adrift = l.pool.rules.NoSqueeze, c.adrift(now)
+	o.Terms.NoSqueeze, o.Terms.Sharing, o.Adrift = l.pool.rules.NoSqueeze, l.pool.rules.Sharing, c.adrift(now)
 	var by time.Time
 	if o.Terms.FitTo, by, o.Terms.Fit = l.pool.rules.Fit(l.rule, l.hello.Capacity, l.allocated); o.Terms.Fit {
 		o.Terms.FitWithin = max(0, by.Sub(c.wall))

@@ -219,6 +219,7 @@ type Terms struct {
 	FitTo     grant.Resources
 	FitWithin time.Duration
 	NoSqueeze bool // The pool wants work killed, not slowed, when the target falls below it.
+	Sharing   grant.Sharing
 }
 
 // Start orders one container. It is sent once, on the link of its intent's epoch, and never on another.

@@ -58,6 +58,17 @@ func (d *Document) checkPools(f field) []*Pool {
 	return append(pools, rest)
 }
 
+// checkSharing leaves overcommit off unless a pool asks. It doubles harvest in a rush and all but ends kills for CPU, so turn it on
+// where memory is plentiful. Where it is not, the added starts are mostly killed for their small pages (journal/overcommit.md).
+func checkSharing(f field, d *PoolDoc) grant.Sharing {
+	if !d.Overcommit {
+		f.key("patience").check(d.Patience == "", "needs overcommit: true")
+		return grant.Sharing{}
+	}
+	f.key("overcommit").check(!d.NoSqueeze, "can't go with no_squeeze, under which no container waits")
+	return grant.Sharing{Patience: f.key("patience").duration(d.Patience, grant.DefaultPatience, 2*time.Minute, 24*time.Hour)}
+}
+
 func checkPool(f field, d *PoolDoc, stopAll bool) *Pool {
 	p := &Pool{
 		Name:  f.key("name").name(d.Name, poolName, "up to 63 letters, digits, dots, dashes and underscores"),
@@ -66,7 +77,7 @@ func checkPool(f field, d *PoolDoc, stopAll bool) *Pool {
 		grace: f.key("grace").duration(d.Grace, time.Minute, 0, 24*time.Hour),
 		standing: Rules{
 			Lease: checkLease(f.key("lease"), d.Lease), standing: f.limit(noLimit, d.Cap, d.Reserve),
-			Total: f.key("total").total(d.Total), NoSqueeze: d.NoSqueeze, Cordon: d.Cordon, Stop: d.Stop || stopAll,
+			Total: f.key("total").total(d.Total), NoSqueeze: d.NoSqueeze, Sharing: checkSharing(f, d), Cordon: d.Cordon, Stop: d.Stop || stopAll,
 		},
 	}
 	if g, f := d.Regrowth, f.key("regrowth"); g != nil {

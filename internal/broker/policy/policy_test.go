@@ -76,32 +76,35 @@ func TestBadPolicyIsRefusedByField(t *testing.T) {
 	pool := func(keys string) string { return "pools: [{name: default, " + keys + "}]" }
 	window := func(keys string) string { return pool("calendar: [{cap: {cpu: 1}, " + keys + "}]") }
 	for source, want := range map[string]string{
-		"[]":                                "",
-		"pool: []":                          "",
-		"format: 2":                         "format",
-		"stop: perhaps":                     "stop",
-		"pools: {}":                         "pools",
-		"pools: [{match: {a: b}}]":          "pools[0].name",
-		"pools: [{name: a}]":                "pools[0].match",
-		"pools: [&a {name: default}, *a]":   "pools[1]",
-		pool("match: {a: b}"):               "pools[0].match",
-		pool("cap: {gpu: 1}"):               "pools[0].cap",
-		pool("cap: {cpu: 1, cpu: 2}"):       "pools[0].cap",
-		pool("cap: {cpu: }"):                "pools[0].cap.cpu",
-		pool("cap: {cpu: 150%}"):            "pools[0].cap.cpu",
-		pool("total: {cpu: 50%}"):           "pools[0].total.cpu",
-		pool("total: {memory: 0}"):          "pools[0].total.memory",
-		pool("cap: {cpu: NaN}"):             "pools[0].cap.cpu",
-		pool("reserve: {memory: 64}"):       "pools[0].reserve.memory",
-		pool("reserve: {memory: -1Gi}"):     "pools[0].reserve.memory",
-		pool("lease: {hold: 1s}"):           "pools[0].lease.hold",
-		pool("lease: {hold: 40s}"):          "pools[0].lease.expiry",
-		pool("regrowth: {step: 0%}"):        "pools[0].regrowth.step",
-		pool("overrides: [{}]"):             "pools[0].overrides[0].until",
-		window("from: 8am"):                 "pools[0].calendar[0].from",
-		window("from: 08:00, until: 09:00"): "pools[0].calendar[0].zone",
-		"nodes: [{name: n}, {name: n}]":     "nodes[1].name",
-		"nodes: [{name: n, drain_by: 5m}]":  "nodes[0].drain_by",
+		"[]":                                   "",
+		"pool: []":                             "",
+		"format: 2":                            "format",
+		"stop: perhaps":                        "stop",
+		"pools: {}":                            "pools",
+		"pools: [{match: {a: b}}]":             "pools[0].name",
+		"pools: [{name: a}]":                   "pools[0].match",
+		"pools: [&a {name: default}, *a]":      "pools[1]",
+		pool("patience: 5m"):                   "pools[0].patience",
+		pool("overcommit: true, patience: 1s"): "pools[0].patience",
+		pool("overcommit: true, no_squeeze: true"): "pools[0].overcommit",
+		pool("match: {a: b}"):                      "pools[0].match",
+		pool("cap: {gpu: 1}"):                      "pools[0].cap",
+		pool("cap: {cpu: 1, cpu: 2}"):              "pools[0].cap",
+		pool("cap: {cpu: }"):                       "pools[0].cap.cpu",
+		pool("cap: {cpu: 150%}"):                   "pools[0].cap.cpu",
+		pool("total: {cpu: 50%}"):                  "pools[0].total.cpu",
+		pool("total: {memory: 0}"):                 "pools[0].total.memory",
+		pool("cap: {cpu: NaN}"):                    "pools[0].cap.cpu",
+		pool("reserve: {memory: 64}"):              "pools[0].reserve.memory",
+		pool("reserve: {memory: -1Gi}"):            "pools[0].reserve.memory",
+		pool("lease: {hold: 1s}"):                  "pools[0].lease.hold",
+		pool("lease: {hold: 40s}"):                 "pools[0].lease.expiry",
+		pool("regrowth: {step: 0%}"):               "pools[0].regrowth.step",
+		pool("overrides: [{}]"):                    "pools[0].overrides[0].until",
+		window("from: 8am"):                        "pools[0].calendar[0].from",
+		window("from: 08:00, until: 09:00"):        "pools[0].calendar[0].zone",
+		"nodes: [{name: n}, {name: n}]":            "nodes[1].name",
+		"nodes: [{name: n, drain_by: 5m}]":         "nodes[0].drain_by",
 
 		window("from: 08:00, until: 09:00, zone: Local"):                                  "pools[0].calendar[0].zone",
 		window("from: 08:00, until: 09:00, zone: UTC, days: [mon, x]"):                    "pools[0].calendar[0].days[1]",
@@ -230,4 +233,11 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestOnlyAPoolThatOvercommitsHasPatience(t *testing.T) {
+	for rules, want := range map[string]time.Duration{"": 0, "overcommit: true": 10 * time.Minute, "overcommit: true, patience: 1h": time.Hour} {
+		r := parse(t, "pools: [{name: default, "+rules+"}]").PoolOf(nil).Rules(Onset{}, time.Time{})
+		equal(t, rules, r.Sharing.Patience, want)
+	}
 }

@@ -97,6 +97,7 @@ type Rules struct {
 	Lease     grant.Lease
 	Total     grant.Total // The ledger enforces it. Here it only keeps a node from inviting a task that could never start.
 	NoSqueeze bool
+	Sharing   grant.Sharing
 	Cordon    bool
 	Stop      bool
 	Regrowth  Regrowth

@@ -13,6 +13,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/lab/baseline"
 	"sublet.example/sublet/internal/lab/judge/report"
 	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/internal/link"
@@ -46,8 +47,13 @@ func (t Trial) Run(ctx context.Context, o Options) (r *report.Report, err error)
 	if err != nil {
 		return nil, err
 	}
-	if t.hostile {
+	switch {
+	case t.hostile && t.Overcommit:
+		o.Policy, o.Lending = "hostile-overcommit", baseline.Overcommit(planner.Bounded(hostileMaker(t.Seed)))
+	case t.hostile:
 		o.Policy, o.Lending = "hostile", planner.Bounded(hostileMaker(t.Seed))
+	case t.Overcommit:
+		o.Policy, o.Lending = "overcommit", baseline.Overcommit(planner.New)
 	}
 	watch := recovery{mayStandEmpty: t.MayStandEmpty}
 	var rules ledgerRules

@@ -7,6 +7,7 @@ package simnode
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -59,6 +60,9 @@ func Describe(s *scenario.Scenario, mode history.Mode, policy string, scale floa
 	run := &history.Run{
 		Name: s.Name, Mode: mode, Policy: policy, Seed: int64(s.Seed), Scale: scale,
 		Duration: s.Duration, Warmup: s.Warmup, Members: 3,
+	}
+	if strings.HasSuffix(policy, "overcommit") {
+		run.Sharing.Patience = grant.DefaultPatience
 	}
 	if s.Brokers < run.Members {
 		run.Members = 1

@@ -143,7 +143,7 @@ func orderFrom(m *linkv1.Order) (*link.Order, error) {
 			Version: versionFrom(m.GetVersion()), Falls: m.GetFalls(), Target: apipb.ResourcesFrom(m.GetTarget()),
 			Renews: mono.Time(m.GetRenews()), Lease: grant.Lease{Hold: time.Duration(m.GetHoldNanos()), Expiry: time.Duration(m.GetExpiryNanos())},
 			Fit: m.GetFitTo() != nil, FitTo: apipb.ResourcesFrom(m.GetFitTo()), FitWithin: time.Duration(m.GetFitWithinNanos()),
-			NoSqueeze: m.GetNoSqueeze(),
+			NoSqueeze: m.GetNoSqueeze(), Sharing: grant.Sharing{Patience: time.Duration(m.GetPatienceNanos())},
 		},
 		Starts: apipb.Each(m.GetStarts(), func(s *linkv1.Start) link.Start {
 			return link.Start{ID: id(s.GetId()), Version: versionFrom(s.GetVersion()), Spec: apipb.SpecFrom(s.GetSpec())}

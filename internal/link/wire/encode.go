@@ -116,7 +116,7 @@ func orderTo(o *link.Order) *linkv1.Order {
 	text := func(id container.ID) string { return string(id) }
 	m := &linkv1.Order{
 		Version: versionTo(t.Version), Falls: t.Falls, Target: apipb.ResourcesTo(t.Target), Renews: int64(t.Renews),
-		HoldNanos: int64(t.Lease.Hold), ExpiryNanos: int64(t.Lease.Expiry), NoSqueeze: t.NoSqueeze,
+		HoldNanos: int64(t.Lease.Hold), ExpiryNanos: int64(t.Lease.Expiry), NoSqueeze: t.NoSqueeze, PatienceNanos: int64(t.Sharing.Patience),
 		Starts: apipb.Each(o.Starts, func(s link.Start) *linkv1.Start {
 			return &linkv1.Start{Id: string(s.ID), Version: versionTo(s.Version), Spec: apipb.SpecTo(s.Spec)}
 		}),

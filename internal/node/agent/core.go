@@ -82,6 +82,7 @@ func New(cfg Config, h host.Host, policy planner.Maker, out Out) *Core {
 		peer: peer{patience: link.Silence, reported: map[container.ID]struct{}{}},
 	}
 	c.decision.Usage.Reserve.Memory, c.decision.Inherited = armed.Reserve, armed
+	c.terms.Sharing, c.decision.Sharing = armed.Sharing, armed.Sharing
 	c.count(h.Containers())
 	c.amount = c.allocated
 	if armed.GoneBy != 0 {
@@ -156,7 +157,7 @@ func (c *Core) count(containers []host.Container) (ended bool) {
 // decide asks the policy, then lets every kind of ignorance shrink the offer.
 func (c *Core) decide(containers []host.Container) {
 	d := &c.decision
-	d.Evict, d.Deadline = d.Evict[:0], c.deadline(c.stepped)
+	d.Evict, d.Deadline, d.Sharing = d.Evict[:0], c.deadline(c.stepped), c.terms.Sharing
 	if c.blind = c.host.Sample(&c.reading); c.blind == nil {
 		c.sample, c.reading = c.reading, c.sample
 		c.policy.Decide(&c.sample, containers, d)
@@ -234,7 +235,7 @@ func (c *Core) enforce(now mono.Time) {
 // arm tells the keeper, and so also the next agent, of the lease.
 func (c *Core) arm() {
 	c.host.Arm(host.Watch{Beat: c.stepped, LeaseStart: c.leaseStart, Lease: c.lease, Reserve: c.decision.Usage.Reserve.Memory,
-		Used: c.decision.Usage.Services.Memory, WakeAt: c.decision.Limits.WakeAt, GoneBy: c.goneBy()})
+		Used: c.decision.Usage.Services.Memory, WakeAt: c.decision.Limits.WakeAt, GoneBy: c.goneBy(), Sharing: c.decision.Sharing})
 }
 
 // goneBy returns [host.Watch.GoneBy]. A broker says when a container's own lease runs out, but not how long that one holds.

@@ -62,10 +62,11 @@ type turn struct {
 
 // Supply is the CPU that batch as a whole has.
 type Supply struct {
-	Cores    float64        // The node's.
-	Scarce   bool           // A container may be getting less than it wants.
-	Weighted bool           // Batch has a weight, in place of idle priority.
-	Quota    grant.MilliCPU // Zero unless batch is using most of it.
+	Cores     float64        // The node's.
+	Scarce    bool           // A container may be getting less than it wants.
+	Weighted  bool           // Batch has a weight, in place of idle priority.
+	Quota     grant.MilliCPU // Zero unless batch is using most of it.
+	OwedSince mono.Time      // As in [host.Limits].
 }
 
 // Need is what the containers that want more CPU need of batch as a whole.
@@ -99,7 +100,7 @@ func (t *Table) TakeTurns(now mono.Time, supply Supply) Need {
 	trying := q.ask(now, span, max(1, supply.Cores))
 	q.wanting = slices.DeleteFunc(q.wanting, func(c *Container) bool { return !c.wantsMore(now, span, trying) })
 	for _, c := range q.wanting {
-		q.need.add(now, c)
+		q.need.add(now, c, supply.OwedSince)
 	}
 	q.count(now, span.Seconds())
 	if supply.Quota > 0 {
@@ -121,9 +122,9 @@ func (c *Container) fullSpeed() float64 {
 	return c.Request.CPU.Cores()
 }
 
-func (n *Need) add(now mono.Time, c *Container) {
+func (n *Need) add(now mono.Time, c *Container, owedSince mono.Time) {
 	n.Wanted += c.fullSpeed()
-	if c.denial.neededSpeed(now, now.Sub(c.Started)) > catchUpSpeed {
+	if c.denial.neededSpeed(now, now.Sub(max(c.Started, owedSince))) > catchUpSpeed {
 		n.Behind, n.Thinnest = true, min(n.Thinnest, float64(c.standing.threads)/c.fullSpeed())
 	}
 }

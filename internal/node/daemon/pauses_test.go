@@ -19,6 +19,9 @@ import (
 // service requests none of the memory, then three quarters, then all. Run it as root on a quiet machine, with -benchtime=1x.
 func BenchmarkPauses(b *testing.B) {
 	const size, copies = 16 * grant.GiB, 4
+	if runtime.NumCPU() <= copies {
+		b.Skipf("it needs over %d cores", copies)
+	}
 	programs := shipped(b)
 	for _, p := range [][2]string{
 		{"go-build", `GOCACHE=/tmp/cache CGO_ENABLED=0 go build -p 2 net/http`},

@@ -38,8 +38,9 @@ type Envelope struct {
 	trial   trial
 	toGrow  tolerance // What containers may grow into. It is no more than the Loan's.
 
-	last        host.Limits // As of the last Clamp.
-	clearIdle   float64     // The most cores that have been idle since a deadline came in sight.
+	last        host.Limits   // As of the last Clamp.
+	sharing     grant.Sharing // Likewise.
+	clearIdle   float64       // The most cores that have been idle since a deadline came in sight.
 	lookedAt    mono.Time
 	batchMemory grant.Bytes // Then.
 	tookOverAt  mono.Time   // When it last followed another process, whose victims may have left a queue.
@@ -81,6 +82,9 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	}
 	e.Starts = e.starts()
 	cores := e.offers.most
+	if e.sharing.Overcommits() {
+		cores = overcommitted(&e.Load)
+	}
 	if e.breaker.spell.open(s.At) { // What victims take from the services passes for idle.
 		cores = min(cores, max(e.offers.offered, e.breaker.clearing()))
 	}
@@ -100,6 +104,7 @@ func (b *Bounds) raceAhead() time.Duration {
 
 // Clamp lowers o to the bounds of the last Look. It alone sets Hurry, Clearing, WakeAt, Cache, Names, MostStarts and ClearTime.
 func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders) {
+	e.sharing = o.Sharing
 	r := reclaim{Envelope: e, now: s.At, containers: containers, orders: o}
 	e.breaker.shut = e.breaker.shut && (e.breaker.open(s.At) || e.last.Clearing)
 	hurry := r.run()

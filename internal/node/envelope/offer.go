@@ -1,6 +1,8 @@
 package envelope
 
-import "math"
+import (
+	"math"
+)
 
 // allowance is how far, as a share of the machine, a minute's offers may average above the idle CPU as measured.
 const allowance = 0.0425
@@ -39,3 +41,7 @@ func (w *offerWindow) step(l *Load) {
 	}
 	w.most = min(idle+allowed+spare, 3*(idle-0.8*l.Noise))
 }
+
+// overcommitted bounds the offer of a pool that overcommits: 2.5 cores for each idle one, less a margin for the readings.
+// It is zero while nothing is known of the load.
+func overcommitted(l *Load) float64 { return min(l.Capacity, 2.3*max(0, l.surelyIdle()-l.Noise)) }

@@ -19,6 +19,8 @@ type Orders struct {
 	MostStarts int
 	// Deadline is what the agent or the keeper knows of the lease and of the operator's deadlines.
 	Deadline Deadline
+	// Sharing is the pool's, as the agent or the keeper knows it.
+	Sharing grant.Sharing
 	// Grower names whoever's CPU grew most, for the details of kills, if the planner knows.
 	Grower string
 	// ClearTime is how long before a deadline kills must begin, if all of the containers may have to go. The envelope sets it.

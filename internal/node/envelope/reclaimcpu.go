@@ -11,7 +11,7 @@ import (
 
 // starving reports whether a container could end a minute with under a third of its request within so long.
 func (r *reclaim) starving(k *host.Container, ahead time.Duration) bool {
-	return k.Denied+ahead > mostDenied && r.now.Sub(k.Started)+ahead > time.Minute-time.Second
+	return !r.sharing.Overcommits() && k.Denied+ahead > mostDenied && r.now.Sub(k.Started)+ahead > time.Minute-time.Second
 }
 
 // forStarvation kills those containers.
@@ -66,7 +66,7 @@ func (r *reclaim) forOverdraft(after time.Duration) {
 		return
 	}
 	most := milli(3 * r.Load.surelyIdle())
-	if max(Allocated(r.containers).CPU, milli(r.offers.offered)) <= most && r.breaker.debt == 0 {
+	if r.sharing.Overcommits() || max(Allocated(r.containers).CPU, milli(r.offers.offered)) <= most && r.breaker.debt == 0 {
 		r.borneAt = r.now
 	}
 	if r.now.Sub(r.borneAt) >= after {

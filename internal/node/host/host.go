@@ -107,6 +107,8 @@ type Limits struct {
 	// Hurry gives victims the highest weight, so that each has a core to give its memory back with. The services lose
 	// those cores, which costs them far less than running out of memory would. Otherwise victims have idle priority.
 	Hurry bool
+	// OwedSince is when the time began for which containers are owed a third of their requests. Zero means their whole lives.
+	OwedSince mono.Time
 	// WakeAt is the memory use of everything but batch at which the agent is woken between steps. Zero means never.
 	WakeAt grant.Bytes
 	// Cache is the most file cache that batch may keep, dirty or clean. Zero means as much as fits Memory.
@@ -178,7 +180,8 @@ type Watch struct {
 	Used, WakeAt grant.Bytes
 	// GoneBy is set while some container has a shorter lease than the node. Only this agent knows which, so whoever takes
 	// over must have ended all of them by then, unless the lease is renewed.
-	GoneBy mono.Time
+	GoneBy  mono.Time
+	Sharing grant.Sharing
 }
 
 // HoldEnd is when batch must be gone if the agent stays silent.

@@ -46,6 +46,7 @@ func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 		c.guardedAt = now
 	}
 	containers := c.host.Containers()
+	c.orders.Sharing = w.Sharing
 	if err := c.guard(containers, silent); err == nil {
 		c.workedAt = now
 	} else if now.Sub(c.workedAt) >= envelope.BlindFor-envelope.Patience {

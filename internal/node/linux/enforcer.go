@@ -163,7 +163,7 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	lifted := e.table.Hurry(now, l.Hurry)
 	headroom := e.table.Bound(now, &l, lifted > 0)
 	claim, dying := e.table.Claim()
-	cpuErr := e.limitCPU(now, l.CPU, lifted, claim > 0)
+	cpuErr := e.limitCPU(now, l.CPU, l.OwedSince, lifted, claim > 0)
 	trimmed := e.trimmed(l.Cache, last.batch)
 	cacheErr := e.cache.follow(e.memory.group, e.memory.limiter, trimmed, &last.batch)
 	e.table.TrimNames(l.Names)

@@ -31,10 +31,12 @@ const (
 )
 
 // limitCPU holds batch to its limit. lifted counts the hurried victims that are dying inside batch; all else there is paused.
-func (e *enforcer) limitCPU(now mono.Time, limit grant.MilliCPU, lifted int, occupied bool) error {
+func (e *enforcer) limitCPU(now mono.Time, limit grant.MilliCPU, owedSince mono.Time, lifted int, occupied bool) error {
 	c, capacity := &e.crowding, e.gauge.capacity.CPU
 	c.watch(&e.gauge.last, capacity.Cores(), e.throttle.limit, e.gauge.services.strained())
-	need := e.table.TakeTurns(now, c.supply(now, e.throttle.limit, e.throttle.priority))
+	supply := c.supply(now, e.throttle.limit, e.throttle.priority)
+	supply.OwedSince = owedSince
+	need := e.table.TakeTurns(now, supply)
 	limit, priority := c.deliver(now, min(limit, capacity), need)
 	if limit != c.limit {
 		c.limit, c.movedAt = limit, now

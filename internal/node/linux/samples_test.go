@@ -20,9 +20,9 @@ func TestAWatchReadsBackAndKeepsItsFirstPartAsVersion1HasIt(t *testing.T) {
 	copy(old[:], saved)
 	a, _ := old.decode()
 	a.Used, a.WakeAt, a.Unseen = 3*grant.GiB, 4*grant.GiB, grant.GiB
-	a.GoneBy = 18e9
+	a.GoneBy, a.Sharing.Patience = 18e9, time.Hour
 	b := a.encode()
-	for release, words := range map[string]int{"0.2.0": alarmWords, "0.3.0": watchWords} {
+	for release, words := range map[string]int{"0.2.0": alarmWords, "0.3.0": goneByWords} {
 		if sample, _ := os.ReadFile("testdata/" + release + "/watch"); string(sample) != string(b[:words*wordSize]) {
 			t.Errorf("the sample of %s is %x, and it is now written as %x", release, sample, b)
 		}

@@ -22,12 +22,14 @@ type armed struct {
 }
 
 // On file, an armed is little-endian words: the version, its fields, and a checksum that shows up a torn read. The
-// alarm's fields follow, with a checksum of it all. 0.1 neither writes nor reads those. GoneBy, which 0.2 does not know, is last in the same way.
+// alarm's fields follow, with a checksum of it all. Then come GoneBy and Sharing, each in the same way, so
+// that an agent and a keeper of different releases read what both know.
 const (
 	watchVersion = 1
 	firstWords   = 12
 	alarmWords   = firstWords + 4
-	watchWords   = alarmWords + 2
+	goneByWords  = alarmWords + 2
+	watchWords   = goneByWords + 2
 	wordSize     = 8
 )
 
@@ -43,10 +45,11 @@ func (a armed) encode() (b watchBytes) {
 		int64(a.Floor.Memory), countsActiveCache, int64(a.Floor.Disk), a.Floor.Files, a.Floor.PIDs,
 		0, int64(a.Used), int64(a.WakeAt), int64(a.Unseen),
 		0, int64(a.GoneBy),
+		0, int64(a.Sharing.Patience),
 	} {
 		binary.LittleEndian.PutUint64(b[i*wordSize:], uint64(word))
 	}
-	for _, last := range [...]int{firstWords - 1, alarmWords - 1, watchWords - 1} {
+	for _, last := range [...]int{firstWords - 1, alarmWords - 1, goneByWords - 1, watchWords - 1} {
 		binary.LittleEndian.PutUint64(b[last*wordSize:], uint64(b.checksum(last)))
 	}
 	return b
@@ -67,6 +70,9 @@ func (b *watchBytes) decode() (armed, bool) {
 		Floor: Floor{Memory: grant.Bytes(word(6)), CountsActiveCache: word(7) != 0, Disk: grant.Bytes(word(8)), Files: word(9), PIDs: word(10)},
 	}
 	if word(watchWords-1) == b.checksum(watchWords-1) {
+		a.Sharing.Patience = time.Duration(word(goneByWords))
+	}
+	if word(goneByWords-1) == b.checksum(goneByWords-1) {
 		a.GoneBy = mono.Time(word(alarmWords))
 	}
 	if word(alarmWords-1) == b.checksum(alarmWords-1) {

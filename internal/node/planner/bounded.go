@@ -29,11 +29,12 @@ func (b *bounded) Decide(s *host.Sample, containers []host.Container, d *Decisio
 		b.envelope.Resume(w.Beat, w.Used)
 	}
 	b.envelope.Look(s, containers)
-	b.plan.Evict = b.plan.Evict[:0]
+	b.plan.Evict, b.plan.Sharing = b.plan.Evict[:0], d.Sharing
 	b.Policy.Decide(s, containers, &b.plan)
 	deadline, evict := d.Deadline, d.Evict
+	sharing := d.Sharing
 	*d = b.plan
-	d.Deadline, d.Evict = deadline, evict
+	d.Deadline, d.Evict, d.Sharing = deadline, evict, sharing
 	d.Evict = append(d.Evict, b.plan.Evict...)
 	b.envelope.Clamp(s, containers, &d.Orders)
 	if d.Usage.Bound == link.BoundIdle && d.Offer.Memory < min(b.plan.Offer.Memory, b.envelope.Offer.Memory) {

@@ -18,7 +18,9 @@ type lender struct {
 	meter     meter
 	estimate  estimate
 	limiter   limiter
-	squeeze   squeeze
+	squeeze   squeeze  // In a pool that does not overcommit.
+	patience  patience // In one that does.
+	filler    filler
 	collapser collapser
 	waiting   waiting
 	cpu       cpuOffer
@@ -40,16 +42,20 @@ type second struct {
 	span      float64 // In seconds.
 	capacity  float64
 	used      float64
+	batch     float64
+	allowed   float64 // What batch had, or would have had if it had wanted it.
 	demand    float64
 	available float64 // What the load allowed batch.
 	latest    float64 // The same, in the last step alone.
 }
 
-func (m *second) add(r *reading, demand, available float64) {
+func (m *second) add(r *reading, demand, allowed, available float64) {
 	m.span += r.span
 	m.capacity, m.latest = r.capacity, available
 	weight := r.span / m.span
 	m.used += weight * (r.used - m.used)
+	m.batch += weight * (r.batch - m.batch)
+	m.allowed += weight * (allowed - m.allowed)
 	m.demand += weight * (demand - m.demand)
 	m.available += weight * (available - m.available)
 }
@@ -76,7 +82,11 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 		}
 	}
 	p.cpu.offer = min(p.cpu.offer, floorTo(p.bounds.Offer.CPU.Cores(), grain(s.Capacity.CPU.Cores()/32)))
-	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(min(room, p.waiting.offer(s.At)), grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
+	cores := p.cpu.offer
+	if d.Sharing.Overcommits() {
+		cores = p.filler.offer
+	}
+	d.Offer = grant.Resources{CPU: milli(cores), Memory: p.memory.step(min(room, p.waiting.offer(s.At)), grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
 	d.Limits.Memory = p.bounds.Idle
 }
 
@@ -107,9 +117,14 @@ func (p *lender) eachStep(now mono.Time, r *reading, b batch, d *Decision) {
 		p.squeeze.hurtAt = now
 	}
 	p.squeeze.step(now, speed, r, available, b.held.cpu)
-	d.Evict = append(d.Evict, p.squeeze.young...)
+	if d.Sharing.Overcommits() {
+		d.Evict = append(d.Evict, p.patience.evict...)
+	} else {
+		d.Evict = append(d.Evict, p.squeeze.young...)
+	}
 	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
-	p.second.add(r, p.estimate.demand, available)
+	p.filler.step(now, r, speed, p.bounds.Offer.CPU.Cores())
+	p.second.add(r, p.estimate.demand, speed*b.held.cpu, available)
 
 	d.Grower = r.grower
 	d.Limits.CPU, d.Usage.Reserve.CPU = milli(limit), milli(room-limit)
@@ -134,8 +149,7 @@ func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch
 	p.waiting.eachSecond(s.Capacity.Memory)
 	d.Usage.Requested = p.meter.learn(s)
 	p.habits.add(s, m, used.memory, b)
-	p.squeeze.eachSecond(s.At, containers, m, b, &p.habits, p.bounds.Loan.Cost, d)
-	p.cpu.eachSecond(s.At, m, p.bounds.Offer.CPU.Cores(), b, &p.habits, p.squeeze.dips.frequent(s.At), p.memory.offer.GiB()-b.held.memory < 2*b.size.memory)
+	p.planCPU(s.At, containers, b, d)
 	p.memory.eachSecond(s, used.memory, room.GiB(), p.waiting.offer(s.At).GiB(), b, &p.habits)
 	d.Usage.Reserve.Memory = p.bounds.Reserve
 	p.forecast.eachSecond(s, used, p.habits.ramp.rate, d)
@@ -144,6 +158,20 @@ func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch
 		d.Outlook.SmallPages = most
 	}
 	*m = second{}
+}
+
+// planCPU makes a second's evictions for CPU, and moves the offer of idle cores.
+func (p *lender) planCPU(now mono.Time, containers []host.Container, b batch, d *Decision) {
+	m, most := &p.second, p.bounds.Offer.CPU.Cores()
+	if !d.Sharing.Overcommits() {
+		d.Limits.OwedSince = 0
+		memoryFull := p.memory.offer.GiB()-b.held.memory < 2*b.size.memory
+		p.squeeze.eachSecond(now, containers, m, b, &p.habits, p.bounds.Loan.Cost, d)
+		p.cpu.eachSecond(now, m, most, b, &p.habits, p.squeeze.dips.frequent(now), memoryFull)
+		return
+	}
+	p.patience.eachSecond(now, containers, m, b, d)
+	p.filler.eachSecond(m, p.cpu.level, min(p.habits.available.mean()*1.08, max(p.habits.availableNow, m.available)), most, b)
 }
 
 func (p *lender) bound(s *host.Sample, r *reading, room grant.Bytes) link.Bound {

@@ -12,6 +12,7 @@ const (
 	memorySteps = int(2 * time.Second / history.StepLength)
 	cpuSteps    = int(time.Minute / history.StepLength)
 	cpuFactor   = 3
+	leastSpeed  = 1_000_000 / cpuFactor // In millionths.
 )
 
 // bounds is the state of the over_grant checks that run at each step.
@@ -73,6 +74,9 @@ func (n *Node) checkAmountFitsMachine(s *history.Step, honoured grant.Resources)
 		n.violate(OverGrant, s.At, "for over 2 s the amount held more memory than the services left: target %v, allocated %v, idle %v",
 			honoured.Memory, n.grant.allocated.Memory, s.Idle.Memory)
 	}
+	if n.overcommits() { // The containers' patience bounds what is already there.
+		amount.CPU = honoured.CPU
+	}
 	if lasted(&b.overCPU, amount.CPU > cpuFactor*s.Idle.CPU, cpuSteps) {
 		n.violate(OverGrant, s.At, "for over 60 s the amount held over three times the idle cores: target %v, allocated %v, idle %v",
 			honoured.CPU, n.grant.allocated.CPU, s.Idle.CPU)
@@ -113,7 +117,8 @@ type minuteWindow struct {
 
 type sums struct {
 	excess grant.Resources // The honoured target less what was idle.
-	speed  int64           // In millionths.
+	idle   grant.MilliCPU
+	speed  int64 // In millionths.
 }
 
 // checkOverlent fires overlent when a whole minute shows a target above the idle capacity, or a starved container.
@@ -122,27 +127,34 @@ func (n *Node) checkOverlent(s *history.Step, honoured grant.Resources) {
 		return
 	}
 	w := &n.minute
-	w.second = sums{w.second.excess.Add(honoured.Sub(s.Idle)), w.second.speed + millionths(s.Speed)}
+	w.second = sums{w.second.excess.Add(honoured.Sub(s.Idle)), w.second.idle + s.Idle.CPU, w.second.speed + millionths(s.Speed)}
 	n.countPauses(s, w.steps)
 	if w.steps++; w.steps%stepsPerSecond != 0 {
 		return
 	}
 	oldest := &w.seconds[w.steps/stepsPerSecond%len(w.seconds)]
-	w.total = sums{w.total.excess.Add(w.second.excess).Sub(oldest.excess), w.total.speed + w.second.speed - oldest.speed}
+	w.total = sums{w.total.excess.Add(w.second.excess).Sub(oldest.excess), w.total.idle + w.second.idle - oldest.idle, w.total.speed + w.second.speed - oldest.speed}
 	*oldest, w.second = w.second, sums{}
-	if w.steps < stepsPerMinute {
-		return
-	}
-	mean := w.total.excess.Scale(1 / float64(stepsPerMinute))
-	if w.overlent.rises(!mean.Fits(n.capacity.Scale(1.0 / overlentShare))) {
-		n.violate(Overlent, s.At, "over the last minute the honoured target averaged %v more than was idle", mean.Max(grant.Resources{}))
-	}
 	// A container makes no progress in its first step, so its minute starts after that.
 	running, speed := n.lives.running, w.total.speed/int64(stepsPerMinute)
-	if w.starved.rises(speed < 1_000_000/cpuFactor && len(running) > 0 && s.At-running[0].startedAt >= time.Minute+history.StepLength) {
-		n.violate(Overlent, s.At, "over the last minute %q got %.3f of its request", running[0].id, float64(speed)/1e6)
+	whole := w.steps >= stepsPerMinute
+	starved := whole && speed < leastSpeed && len(running) > 0 && s.At-running[0].startedAt >= time.Minute+history.StepLength
+	if n.overcommits() {
+		n.countSecond(s.At, oldest.idle/grant.MilliCPU(stepsPerSecond), starved)
 	}
-	if !w.starved {
+	if !whole {
+		return
+	}
+	excess := w.total.excess
+	excess.CPU -= n.MayLend(w.total.idle) - w.total.idle
+	mean := excess.Scale(1 / float64(stepsPerMinute))
+	if w.overlent.rises(!mean.Fits(n.capacity.Scale(1.0 / overlentShare))) {
+		n.violate(Overlent, s.At, "over the last minute the honoured target averaged %v more than may be lent", mean.Max(grant.Resources{}))
+	}
+	if w.starved.rises(starved && n.owesThird()) {
+		n.starved(s.At, "over the last minute %q got %.3f of its request", running[0].id, float64(speed)/1e6)
+	}
+	if !starved && n.owesThird() {
 		n.checkPausedGetTheirThird(s.At)
 	}
 }

@@ -90,6 +90,7 @@ func (n *Node) started(e *history.Event) {
 	}
 	n.lives.running = append(n.lives.running, l)
 	n.grant.allocated = n.grant.allocated.Add(l.size)
+	n.checkOvercommit(e)
 }
 
 func (n *Node) died(e *history.Event) {

@@ -22,6 +22,12 @@ const (
 type Node struct {
 	// OnSpell, if set, is told of each restore spell as it ends.
 	OnSpell func(r Resource, end, length time.Duration)
+	// In a pool that overcommits CPU, OnStarved is told of each container that gets under a third of its request over a minute in
+	// which the node was calm. OnHeld is told each second how long the oldest container has been held under its third.
+	// OnSqueezedStart is told of each start on a node whose containers had been under their thirds for 2 s.
+	OnSqueezedStart func(at time.Duration)
+	OnStarved       func(at time.Duration)
+	OnHeld          func(at, length time.Duration)
 
 	run      *history.Run
 	index    int
@@ -35,12 +41,13 @@ type Node struct {
 	down      time.Duration // How much of the run's duration it was stopped for.
 	steps     int64
 
-	grant  nodeGrant
-	bounds bounds
-	minute minuteWindow
-	spells []spell
-	lives  lives
-	view   view
+	grant      nodeGrant
+	bounds     bounds
+	minute     minuteWindow
+	overcommit overcommit
+	spells     []spell
+	lives      lives
+	view       view
 }
 
 // NewNode returns the judge of one node of the run.
@@ -63,6 +70,7 @@ func (n *Node) Step(s *history.Step) {
 		n.steps++
 	}
 	honoured := n.Honoured(s.At)
+	n.overcommit.step(s, len(n.lives.running) > 0)
 	n.checkRestore(s)
 	n.checkWithinGrant(s)
 	n.checkAmountFitsMachine(s, honoured)
@@ -163,7 +171,7 @@ func (n *Node) changed(e *history.Event) {
 		n.grant.linked, n.grant.leaseStart = false, never
 	}
 	if n.condition != history.Healthy {
-		n.minute = minuteWindow{}
+		n.minute, n.overcommit.calmSeconds = minuteWindow{}, 0
 		n.forgetPauses()
 	}
 }

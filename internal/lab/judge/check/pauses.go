@@ -71,12 +71,12 @@ func (n *Node) forgetPauses() {
 	}
 }
 
-// checkPausedGetTheirThird fires overlent for each container whose pauses left it under a third of its request.
+// checkPausedGetTheirThird records each container whose pauses left it under a third of its request.
 func (n *Node) checkPausedGetTheirThird(at time.Duration) {
 	for _, l := range n.lives.paused {
 		speed := (n.minute.total.speed - l.pauses.total) / int64(stepsPerMinute)
-		if l.pauses.starved.rises(speed < 1_000_000/cpuFactor && at-l.startedAt >= time.Minute+history.StepLength) {
-			n.violate(Overlent, at, "over the last minute %q got %.3f of its request, with its pauses", l.id, float64(speed)/1e6)
+		if l.pauses.starved.rises(speed < leastSpeed && at-l.startedAt >= time.Minute+history.StepLength) {
+			n.starved(at, "over the last minute %q got %.3f of its request, with its pauses", l.id, float64(speed)/1e6)
 		}
 	}
 }

@@ -36,7 +36,9 @@ type Run struct {
 	Clusters int `json:",omitempty"`
 	// ClockError bounds how far the clocks of the harness's machines differ. It is zero on one machine.
 	ClockError time.Duration
-	Skipped    []string // Faults of the scenario that this mode can't inject.
+	// Sharing is the terms that the run is judged by.
+	Sharing grant.Sharing `json:",omitzero"`
+	Skipped []string      // Faults of the scenario that this mode can't inject.
 }
 
 // Mode is how a run was made.

@@ -51,16 +51,18 @@ const (
 	running // When the run finished.
 	reversals
 	probesRefused
-	outlooks                                     // One for each span, as are the next three.
-	outlooksRight = outlooks + outlookSpans      // Idle capacity never fell below them.
-	outlookCPU    = outlooksRight + outlookSpans // Millicores foretold.
-	lastingCPU    = outlookCPU + outlookSpans    // Millicores that did stay idle.
-	endedBy       = lastingCPU + outlookSpans    // One for each reason.
-	refusedBy     = endedBy + reasonSlots        // One for each refusal.
-	counters      = refusedBy + reasonSlots
+	outlooks                                       // One for each span, as are the next three.
+	outlooksRight   = outlooks + outlookSpans      // Idle capacity never fell below them.
+	outlookCPU      = outlooksRight + outlookSpans // Millicores foretold.
+	lastingCPU      = outlookCPU + outlookSpans    // Millicores that did stay idle.
+	endedBy         = lastingCPU + outlookSpans    // One for each reason.
+	refusedBy       = endedBy + reasonSlots        // One for each refusal.
+	starvedWhenCalm = refusedBy + reasonSlots
+	squeezedStarts  = starvedWhenCalm + 1
+	counters        = squeezedStarts + 1
 )
 
-// measure names a distribution. All are in microseconds but slowdown, which is in thousandths.
+// measure names a distribution. All are in microseconds but the slowdowns, which are in thousandths.
 type measure int
 
 const (
@@ -74,6 +76,8 @@ const (
 	killSeenFromSignal
 	place
 	placingGap
+	calmSlowdown
+	held
 	measures
 )
 

@@ -16,6 +16,10 @@ type Figures struct {
 	HarvestOverCeiling float64 `json:"harvest_over_ceiling"`
 	Rework             float64 `json:"rework"`
 	Slowdown           Ratios  `json:"slowdown"`
+	CalmSlowdown       Ratios  `json:"calm_slowdown"`
+	StarvedWhenCalm    int64   `json:"starved_when_calm"`
+	SqueezedStarts     int64   `json:"starts_when_squeezed"`
+	LongestHeld        float64 `json:"longest_held_s"`
 	QueueWait          Time    `json:"queue_wait"`
 	KillsPerNodeHour   float64 `json:"kills_per_node_hour"`
 
@@ -54,6 +58,10 @@ type Time struct {
 type Ratios struct {
 	P50 float64 `json:"p50"`
 	P99 float64 `json:"p99"`
+}
+
+func ratiosOf(h *histogram) Ratios {
+	return Ratios{float64(h.quantile(50)) / 1000, float64(h.quantile(99)) / 1000}
 }
 
 // Containers counts containers by the machines' own records.
@@ -117,7 +125,8 @@ func figuresOf(run *history.Run, scored, all *cell, nodes int, span time.Duratio
 		Nodes:   nodes,
 		Harvest: ratio(useful, n(idleCPU)), Ceiling: ratio(n(ceilingCPU), n(idleCPU)),
 		HarvestOverCeiling: ratio(useful, n(ceilingCPU)), Rework: ratio(n(lostWork), n(lostWork)+n(usefulWork)),
-		Slowdown:  Ratios{float64(m[slowdown].quantile(50)) / 1000, float64(m[slowdown].quantile(99)) / 1000},
+		Slowdown: ratiosOf(&m[slowdown]), CalmSlowdown: ratiosOf(&m[calmSlowdown]),
+		StarvedWhenCalm: all.Counts[starvedWhenCalm], SqueezedStarts: all.Counts[squeezedStarts], LongestHeld: timeOf(&m[held]).Max / 1000,
 		QueueWait: timeOf(&m[queueWait]), KillsPerNodeHour: ratio(reclaimed(scored), nodeHours),
 		ProbesRefused: all.Counts[probesRefused], FinishedPerSecond: ratio(n(endedBy+counter(container.Exited)), span.Seconds()),
 		Restore:    Restore{timeOf(&m[restoreCPU]), timeOf(&m[restoreMemory])},

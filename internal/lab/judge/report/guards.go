@@ -51,8 +51,13 @@ func (r *Report) guards(fleet []cell) []Guard {
 	default:
 		guards = append(guards, r.missGuards(missLimit)...)
 	}
+	if run.Sharing.Overcommits() {
+		guards = append(guards, atMost("calm_slowdown.p99", r.CalmSlowdown.P99, slowdownLimit), atMost("starved_when_calm", float64(r.StarvedWhenCalm), 0),
+			atMost("starts_when_squeezed", float64(r.SqueezedStarts), 0), atMost("longest_held_s", r.LongestHeld, run.Sharing.Patience.Seconds()))
+	} else {
+		guards = append(guards, atMost("slowdown.p99", r.Slowdown.P99, slowdownLimit))
+	}
 	return append(guards,
-		atMost("slowdown.p99", r.Slowdown.P99, slowdownLimit),
 		Guard{"largest_tasks_start_ratio", r.LargestStartRatio, largestLimit, true, r.LargestStartRatio >= largestLimit})
 }
 

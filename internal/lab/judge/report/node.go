@@ -72,7 +72,14 @@ type runningContainer struct {
 	// reported is set if the scheduler has its end already, as it does for a node that was paused for long.
 	reported bool
 	paused   bool
-	missed   float64 // Of the node's pace, while it was paused.
+	missed   float64  // Of the node's pace, while it was paused.
+	calm     calmTime // Of its life so far.
+}
+
+// calmTime is the steps in which services used under two thirds of the node, and the sum of the speeds in them.
+type calmTime struct {
+	steps int
+	pace  float64
 }
 
 func (c *runningContainer) pause(paused bool, pace float64) {
@@ -82,6 +89,12 @@ func (c *runningContainer) pause(paused bool, pace float64) {
 		c.missed += pace
 	}
 	c.paused = paused
+}
+
+func (c *runningContainer) countCalm(speed float32) {
+	if c.calm.steps++; !c.paused {
+		c.calm.pace += float64(speed)
+	}
 }
 
 type kill struct {
@@ -100,6 +113,9 @@ func newNodeJudge(j *Judge, node int) *nodeJudge {
 	}
 	n.seen = newSeen(n, j.run.Groups[group].Capacity)
 	n.check.OnSpell = func(r check.Resource, end, length time.Duration) { n.observe(restoreCPU+measure(r), end, length) }
+	n.check.OnStarved = func(at time.Duration) { n.count(starvedWhenCalm, at, 1) }
+	n.check.OnSqueezedStart = func(at time.Duration) { n.count(squeezedStarts, at, 1) }
+	n.check.OnHeld = func(at, length time.Duration) { n.observe(held, at, length) }
 	return n
 }
 
@@ -118,6 +134,11 @@ func (n *nodeJudge) Step(s *history.Step) {
 	n.idleCPU += s.Idle.CPU
 	n.ceiling += s.Ceiling
 	n.pace += float64(s.Speed)
+	if n.check.Calm(s.Idle.CPU) {
+		for i := range n.running {
+			n.running[i].countCalm(s.Speed)
+		}
+	}
 	for i, r := range [allSeries]grant.Resources{s.Idle, n.check.Honoured(s.At), n.check.Allocated(), s.Batch} {
 		n.point.CPU[i] += int64(r.CPU)
 		n.point.Memory[i] += int64(r.Memory / grant.MiB)
@@ -218,9 +239,15 @@ func (n *nodeJudge) account(c *runningContainer, at, progress time.Duration, wor
 	}
 	n.entries = append(n.entries, entry{period: int32(n.period), index: int16(work), value: left})
 	if wall := at - c.at; wall >= slowdownAfter {
-		ratio := min(worstSlowdown, float64(wall)*c.request.Cores()/float64(max(progress, 1)))
-		n.entries = append(n.entries, entry{int32(n.period), true, int16(slowdown), int64(ratio*1000 + 0.5)})
+		n.observeSlowdown(slowdown, float64(wall)*c.request.Cores()/float64(max(progress, 1)))
 	}
+	if time.Duration(c.calm.steps)*history.StepLength >= slowdownAfter {
+		n.observeSlowdown(calmSlowdown, float64(c.calm.steps)/c.calm.pace)
+	}
+}
+
+func (n *nodeJudge) observeSlowdown(m measure, ratio float64) {
+	n.entries = append(n.entries, entry{int32(n.period), true, int16(m), int64(min(worstSlowdown, ratio)*1000 + 0.5)})
 }
 
 // moveTo hands in the period and the point that have ended before the given time.

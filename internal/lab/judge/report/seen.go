@@ -91,6 +91,7 @@ func (s *seen) held(e *history.Event) {
 
 func (s *seen) checkShrink(at time.Duration) {
 	over := s.target.Sub(s.last.idle)
+	over.CPU = s.target.CPU - s.node.check.MayLend(s.last.idle.CPU)
 	if over.CPU*shrinkShare < s.capacity.CPU && over.Memory*shrinkShare < s.capacity.Memory {
 		s.endShrink(at)
 	} else if s.shortSince == none {

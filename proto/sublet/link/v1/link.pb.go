@@ -1306,8 +1306,10 @@ type Order struct {
 	Brokers        []string      `protobuf:"bytes,20,rep,name=brokers,proto3" json:"brokers,omitempty"`
 	Due            []*Due        `protobuf:"bytes,21,rep,name=due,proto3" json:"due,omitempty"`
 	Pending        bool          `protobuf:"varint,22,opt,name=pending,proto3" json:"pending,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Zero in a pool that does not overcommit CPU.
+	PatienceNanos int64 `protobuf:"varint,40,opt,name=patience_nanos,json=patienceNanos,proto3" json:"patience_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
@@ -1457,6 +1459,13 @@ func (x *Order) GetPending() bool {
 		return x.Pending
 	}
 	return false
+}
+
+func (x *Order) GetPatienceNanos() int64 {
+	if x != nil {
+		return x.PatienceNanos
+	}
+	return 0
 }
 
 type Due struct {
@@ -2010,7 +2019,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\aVersion\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\"\xcd\x04\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\"\xf4\x04\n" +
 	"\x05Order\x121\n" +
 	"\aversion\x18\x01 \x01(\v2\x17.sublet.link.v1.VersionR\aversion\x12\x14\n" +
 	"\x05falls\x18\x02 \x01(\x04R\x05falls\x12,\n" +
@@ -2031,7 +2040,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x06adrift\x18\x0e \x01(\bR\x06adrift\x12\x18\n" +
 	"\abrokers\x18\x14 \x03(\tR\abrokers\x12%\n" +
 	"\x03due\x18\x15 \x03(\v2\x13.sublet.link.v1.DueR\x03due\x12\x18\n" +
-	"\apending\x18\x16 \x01(\bR\apending\"c\n" +
+	"\apending\x18\x16 \x01(\bR\apending\x12%\n" +
+	"\x0epatience_nanos\x18( \x01(\x03R\rpatienceNanos\"c\n" +
 	"\x03Due\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fwithin_nanos\x18\x02 \x01(\x03R\vwithinNanos\x12)\n" +

@@ -1,0 +1,17 @@
+package grant
+
+import "time"
+
+// Sharing is a pool's terms for its nodes' CPU. The zero value lends no more than is idle, and kills any container that can't
+// have a third of its request over a minute. Memory is never overcommitted.
+type Sharing struct {
+	// Patience is how long a container may be held under a third of its request, while services use over two thirds of its
+	// node. It is then killed, to run elsewhere. With any patience, CPU is overcommitted until the idle cores are full.
+	Patience time.Duration
+}
+
+// DefaultPatience holds for a pool that overcommits, if its policy does not say.
+const DefaultPatience = 10 * time.Minute
+
+// Overcommits reports whether a node may admit more CPU requests than it has idle cores.
+func (s Sharing) Overcommits() bool { return s.Patience > 0 }

@@ -1,0 +1,77 @@
+package replay
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"sublet.example/sublet/internal/lab/judge/report"
+)
+
+// cpuBound plays two nodes whose tasks need next to no memory, under a load of the given points.
+func cpuBound(t *testing.T, overcommit bool, duration, points string) *report.Report {
+	t.Helper()
+	r, err := Trial{MayStandEmpty: true, Overcommit: overcommit, Scenario: fmt.Sprintf(`name: cpu
+seed: 1
+duration: %s
+warmup: 1m
+fleet:
+  - name: web
+    nodes: 2
+    cpu: 16
+    memory: 64Gi
+    services:
+      - {name: web, cpu_request: 16, memory_request: 32Gi, p99_target: 40ms, cpu: {points: %s}, memory: {points: [[0s, 0.5]]}}
+batch:
+  threads_per_core: 1
+  per_hour: backlog
+  tasks:
+    - {share: 1, cpu: 1, memory: 64Mi, median: 3m, sigma: 0.3, max: 5m}
+`, duration, points)}.Run(t.Context(), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ofWaiting := []string{"calm_slowdown.p99", "starved_when_calm", "starts_when_squeezed", "longest_held_s"}
+	for _, broken := range r.BrokenGuards() {
+		if slices.Contains(ofWaiting, broken) {
+			t.Errorf("it broke the guard %s: %+v", broken, r.Guards)
+		}
+	}
+	return r
+}
+
+func TestContainersWaitOutASurgeAndFillTheIdleCores(t *testing.T) {
+	const surge = "[[0s, 0.45], [3m, 0.45], [3m1s, 0.9], [6m, 0.9], [6m1s, 0.45]]"
+	with, without := cpuBound(t, true, "9m", surge), cpuBound(t, false, "9m", surge)
+	if with.Containers.Killed > 0 || without.Containers.Killed == 0 {
+		t.Errorf("%d were killed with overcommit, and %d without", with.Containers.Killed, without.Containers.Killed)
+	}
+	if with.Harvest < 0.75 || with.Harvest < 1.5*without.Harvest {
+		t.Errorf("the harvest is %.2f with overcommit, and %.2f without", with.Harvest, without.Harvest)
+	}
+}
+
+func TestASurgeThatOutlastsTheirPatienceMovesThem(t *testing.T) {
+	r := cpuBound(t, true, "16m", "[[0s, 0.45], [3m, 0.45], [3m1s, 0.93]]")
+	if r.KilledByReason["reclaimed_cpu"] == 0 || r.LongestHeld < 480 {
+		t.Errorf("they were held for %.0f s, and the kills are %v", r.LongestHeld, r.KilledByReason)
+	}
+}
+
+func TestALoadJustUnderTwoThirdsLeavesEachContainerAThird(t *testing.T) {
+	r := cpuBound(t, true, "7m", "[[0s, 0.4], [3m, 0.4], [3m1s, 0.66]]")
+	if r.Containers.Killed > r.Containers.Acknowledged/4 {
+		t.Errorf("the containers are %+v", r.Containers)
+	}
+}
+
+func TestNoPromiseBreaksInAPoolThatOvercommits(t *testing.T) {
+	for _, seed := range []uint64{8, 9, 28, 34, 120} { // Each once started work on cores that were not idle.
+		for _, trial := range []Trial{DrawSurge(seed), DrawSurge(seed).Hostile()} {
+			trial.Overcommit = true
+			if _, err := trial.Run(t.Context(), Options{}); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
+		}
+	}
+}

@@ -12,7 +12,7 @@ With Sublet's own planner, the group of 9903188 failed 2 runs of 40.
 
 The last column has all fixes together. The count's age alone only traded 9900414's cause for a race after the kills. The last fix alone took its group from 11 of 100 to 1 of 150; it then went by pages, and now goes by requests.
 
-**Cost.** See [the figures](../docs/figures.md#what-the-fixes-of-030-cost). Nearly all of it is the shared budget. More containers in small pages are turned away in their first seconds, so kills rise and rework does not.
+**Cost.** See [the figures](cost-of-0.3.0.md). Nearly all of it is the shared budget. More containers in small pages are turned away in their first seconds, so kills rise and rework does not.
 
 **Failed tries.**
 

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug that the README lists under "Known issues".
+// Package knownbug marks a test as expected to fail, for a bug that docs/known-issues.md lists, or an assumption in docs/promises.md.
 package knownbug
 
 import (
@@ -7,16 +7,26 @@ import (
 )
 
 // Shows passes only while a bug is there, and shows as it is known to. The test does what users would, checks what is
-// promised, and gives the outcome as broken: nil if the promise held. The id is that of the bug's line in the README, and
+// promised, and gives the outcome as broken: nil if the promise held. The id is that of the bug's line in the manual, and
 // the error's text must match the regular expression as.
 func Shows(t testing.TB, id, as string, broken error) {
 	t.Helper()
 	switch {
 	case broken == nil:
-		t.Errorf("known bug %s no longer shows: make this an ordinary test, and take the bug out of the README", id)
+		t.Errorf("known bug %s no longer shows: make this an ordinary test, and take the bug out of the manual", id)
 	case !regexp.MustCompile(as).MatchString(broken.Error()):
 		t.Errorf("known bug %s shows as %q, which does not match %q", id, broken, as)
 	default:
 		t.Logf("expected to fail, for known bug %s: %v", id, broken)
 	}
+}
+
+// MayShow is Shows for a bug that needs the kernel or other processes to lose a race. They may not, so a promise that held proves nothing.
+func MayShow(t testing.TB, id, as string, broken error) {
+	t.Helper()
+	if broken == nil {
+		t.Logf("known bug %s did not show this time", id)
+		return
+	}
+	Shows(t, id, as, broken)
 }

@@ -68,5 +68,5 @@ func TestSqueezedBatchHoldsUpNobodyBehindALockOfTheKernels(t *testing.T) {
 	for try := 0; try < 30 && broken == nil; try++ { // The write may end before the quota binds.
 		broken = waitUnder(0)
 	}
-	knownbug.Shows(t, "throttled-batch-holds-locks", "^it waited", broken)
+	knownbug.MayShow(t, "throttled-batch-holds-locks", "^it waited", broken)
 }

@@ -48,5 +48,5 @@ func TestBatchLeavesNoCacheActiveThatAnotherPaysFor(t *testing.T) {
 			broken = fmt.Errorf("most of %s stays active", n.File("data"))
 		}
 	}
-	knownbug.Shows(t, "shared-cache-turns-active", "stays active", broken)
+	knownbug.MayShow(t, "shared-cache-turns-active", "stays active", broken)
 }

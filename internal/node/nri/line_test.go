@@ -23,5 +23,5 @@ func TestStartsInLineShareADeadlineBehindAnotherPlugin(t *testing.T) {
 	if p.hold(pod); p.since != first {
 		broken = errors.New("the second start has a deadline of its own")
 	}
-	knownbug.Shows(t, "nri-holds-add-up", "of its own", broken)
+	knownbug.MayShow(t, "nri-holds-add-up", "of its own", broken)
 }

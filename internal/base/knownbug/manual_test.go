@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-func TestTheREADMEListsJustTheBugsThatTestsShow(t *testing.T) {
+func TestTheManualListsJustTheBugsThatTestsShow(t *testing.T) {
 	root := os.DirFS("../../..")
 	ids := func(pattern, path string) (found []string) {
 		text, err := fs.ReadFile(root, path)
@@ -24,13 +24,14 @@ func TestTheREADMEListsJustTheBugsThatTestsShow(t *testing.T) {
 	var shown []string
 	_ = fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, _ error) error { // What it misses shows as a difference.
 		if strings.HasSuffix(path, "_test.go") {
-			shown = append(shown, ids(`knownbug\.Shows\(\w+, "([^"]+)"`, path)...)
+			shown = append(shown, ids(`knownbug\.(?:Shows|MayShow)\(\w+, "([^"]+)"`, path)...)
 		}
 		return nil
 	})
-	listed := ids("(?m)^\\| `([a-z0-9-]+)` \\|", "README.md")
+	const row = "(?m)^\\| `([a-z0-9-]+)` \\|"
+	listed := append(ids(row, "docs/known-issues.md"), ids(row, "docs/promises.md")...)
 	slices.Sort(listed)
 	if slices.Sort(shown); !slices.Equal(slices.Compact(shown), listed) {
-		t.Errorf("tests show\n%v\nand the README lists\n%v", slices.Compact(shown), listed)
+		t.Errorf("tests show\n%v\nand the manual lists\n%v", slices.Compact(shown), listed)
 	}
 }

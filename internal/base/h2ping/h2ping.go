@@ -34,10 +34,12 @@ type Conn struct {
 
 // Wrap takes a connection from which nothing has been read yet.
 func Wrap(conn net.Conn) *Conn {
-	return &Conn{
-		Conn: conn, in: scanner{skip: len(http2.ClientPreface)},
+	c := &Conn{
+		Conn: conn, in: scanner{skip: len(http2.ClientPreface)}, out: scanner{unfinished: true},
 		writing: make(chan struct{}, 1), closed: make(chan struct{}), waiting: map[uint64]chan struct{}{},
 	}
+	c.writing <- struct{}{} // The server's settings must come first.
+	return c
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
@@ -77,7 +79,7 @@ func (c *Conn) Close() error {
 	return c.Conn.Close()
 }
 
-// Ping returns nil once the client has answered a ping that was sent after the call. The server must have begun to write.
+// Ping returns nil once the client has answered a ping that was sent after the call.
 func (c *Conn) Ping(ctx context.Context) error {
 	answer := make(chan struct{})
 	c.mu.Lock()
@@ -112,12 +114,12 @@ func (c *Conn) send(ctx context.Context, payload uint64) {
 
 // scanner follows the frames of one direction.
 type scanner struct {
-	kept      []byte // What has come of a frame's header, and then of its payload if it answers a ping.
-	skip      int    // Bytes that are left of any other payload.
-	continued bool   // The last frame left a block of headers open, which no other frame may interrupt.
+	kept       []byte // What has come of a frame's header, and then of its payload if it answers a ping.
+	skip       int    // Bytes that are left of any other payload.
+	unfinished bool   // No ping may come yet: a block of headers is open, or the server's first frame is due.
 }
 
-func (s *scanner) betweenFrames() bool { return len(s.kept) == 0 && s.skip == 0 && !s.continued }
+func (s *scanner) betweenFrames() bool { return len(s.kept) == 0 && s.skip == 0 && !s.unfinished }
 
 func (s *scanner) scan(p []byte, answered func(payload uint64)) {
 	for len(p) > 0 {
@@ -141,6 +143,6 @@ func (s *scanner) beginFrame() {
 	if h.Type == http2.FramePing && h.Flags.Has(http2.FlagPingAck) && h.Length == pingLen {
 		return
 	}
-	s.continued = (h.Type == http2.FrameHeaders || h.Type == http2.FrameContinuation) && !h.Flags.Has(http2.FlagHeadersEndHeaders)
+	s.unfinished = (h.Type == http2.FrameHeaders || h.Type == http2.FrameContinuation) && !h.Flags.Has(http2.FlagHeadersEndHeaders)
 	s.kept, s.skip = s.kept[:0], int(h.Length)
 }

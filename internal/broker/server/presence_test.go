@@ -76,7 +76,7 @@ func (c *cluster) holdUp(b *testBroker, protocol string, late call) (deliver fun
 	}})
 	request := must(http.NewRequestWithContext(ctx, http.MethodPost, u.url+late[0], strings.NewReader(late[1])))
 	request.Header.Set("Content-Type", "application/json")
-	go u.http.Do(request) //nolint:errcheck,bodyclose // It gets no answer.
+	go u.http.Do(request) //nolint:errcheck // It gets no answer.
 	<-dialled
 	time.Sleep(freshFor) // The caller's patience.
 	var sent []byte
@@ -135,7 +135,6 @@ func TestARequestThatWasHeldUpUndoesNoLaterCommand(t *testing.T) {
 
 func TestAStopThatWasHeldUpIsMadeIfItUndoesNothing(t *testing.T) {
 	c := newCluster(t, 1)
-	time.Sleep(time.Second) // The member knows of no commands from before its start.
 	deliver, operator := c.holdUp(c.brokers[0], "h2", call{rpc.OperatorServiceSetStopProcedure, `{"stop": true}`}), c.as(c.brokers[0], pki.Operator)
 	must(operator.Cordon(t.Context(), &pb.CordonRequest{Nodes: []string{"n"}}))
 	deliver()
@@ -150,7 +149,14 @@ func TestCallersWhoKeepTheirConnectionsMayUndoEachOthersCommands(t *testing.T) {
 		if i == 2 {
 			time.Sleep(freshFor)
 		}
-		status, reply := callers[i%2].post(rpc.OperatorServiceSetStopProcedure, fmt.Sprintf(`{"stop": %v}`, i%2 == 0))
-		equal(t, reply, status == http.StatusOK && strings.Contains(reply, fmt.Sprintf(`"%d"`, i+1)), true)
+		c.eventually("a call is quick enough to be believed", func() bool {
+			began := time.Now()
+			status, reply := callers[i%2].post(rpc.OperatorServiceSetStopProcedure, fmt.Sprintf(`{"stop": %v}`, i%2 == 0))
+			if status == http.StatusConflict && i%2 == 1 && time.Since(began) > freshFor { // On a busy machine it was really held up.
+				return false
+			}
+			equal(t, reply, status == http.StatusOK && strings.Contains(reply, fmt.Sprintf(`"%d"`, i+1)), true)
+			return true
+		})
 	}
 }

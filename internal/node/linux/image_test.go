@@ -98,8 +98,9 @@ func TestAnImageRunsThroughContainerd(t *testing.T) {
 	r.kill("killed", container.ReclaimedCPU)
 	r.expectEnd("killed", container.ReclaimedCPU, 137)
 	r.with(func() {
-		for _, name := range []string{address + "/teams/job:1", "alpine", address + "/team/../x"} {
-			if err := r.h.Start("other", &container.Spec{Image: name}); !errors.Is(err, host.ErrNotAllowed) || !strings.Contains(err.Error(), name) {
+		// A name that is not valid may have a password in it, so it is never quoted.
+		for name, quoted := range map[string]bool{address + "/teams/job:1": true, "alpine": true, address + "/team/../x": false, "me:hunter2@" + address + "/team/job:1": false} {
+			if err := r.h.Start("other", &container.Spec{Image: name}); !errors.Is(err, host.ErrNotAllowed) || strings.Contains(err.Error(), name) != quoted {
 				t.Errorf("%s: %v", name, err)
 			}
 		}

@@ -78,7 +78,7 @@ func (all *censuses) take(now mono.Time, cores float64, due []*Container) map[*C
 	return results
 }
 
-// resume returns a container's census, which may have rested for some rounds, or begins one with the threads that ran in the last.
+// resume returns a container's census, which may have rested for some passes, or begins one with the threads that ran in the last.
 func (all *censuses) resume(now mono.Time, k *Container) *census {
 	last := all.newest[k]
 	if last != nil && !last.done() {

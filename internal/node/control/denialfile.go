@@ -73,6 +73,6 @@ func (c *Container) resumeDenial(now mono.Time) {
 	}
 	theirs := denial{seen: saved.Seen.tally(), shortfall: saved.Shortfall.tally(), readAt: saved.ReadAt, cpu: saved.CPU}
 	if theirs.lastMinute(now) > c.denial.lastMinute(now)+leastDenied {
-		c.denial, c.standing.counted = theirs, false // The time since this process's last round is in there.
+		c.denial, c.standing.counted = theirs, false // The time since this process's last pass is in there.
 	}
 }

@@ -23,7 +23,7 @@ const (
 	ampleSpeed = 0.5
 	// askEvery is how long the answer stands, to whether a container is trying to run.
 	askEvery = 1500 * time.Millisecond
-	// turnCost is the time between rounds for each container, so that reading them takes a fixed share of a core.
+	// turnCost is the time between passes for each container, so that reading them takes a fixed share of a core.
 	turnCost = 5 * time.Millisecond
 	// enoughRunning is the cores that those in the running must be able to use, as a multiple of the quota.
 	enoughRunning = 1.25
@@ -36,7 +36,7 @@ const (
 // turns shares batch's quota by request. Weights don't: when a throttled group has more threads than cores, recent
 // kernels give each new period to the same few, and the rest get nothing for minutes.
 type turns struct {
-	at      mono.Time // Of the last round.
+	at      mono.Time // Of the last pass.
 	need    Need
 	wanting []*Container // Reused.
 
@@ -46,9 +46,9 @@ type turns struct {
 
 // turn is one container's standing.
 type turn struct {
-	cpu     time.Duration // Its counter at the last round.
+	cpu     time.Duration // Its counter at the last pass.
 	counted bool
-	used    float64 // Core-seconds in that round.
+	used    float64 // Core-seconds in that pass.
 	threads int     // Those that were trying to run, when last asked.
 	most    int     // The most of those, since it was last seen asleep.
 	lead    float64 // Seconds at full speed, over the mean of those that want more.
@@ -190,7 +190,7 @@ func (q *turns) deal(span, quota float64) {
 	}
 }
 
-// readTurn reads the container's counter, and reports whether it has run since the last round.
+// readTurn reads the container's counter, and reports whether it has run since the last pass.
 func (c *Container) readTurn(now mono.Time) bool {
 	s := &c.standing
 	cpu, running := c.readCPU()
@@ -227,7 +227,7 @@ func (c *Container) ranAmply(span time.Duration) bool {
 	return c.standing.used >= ampleSpeed*span.Seconds()*c.Request.CPU.Cores()
 }
 
-// wantsMore reports whether the container takes part in this round. One that got little must show that it was trying to run.
+// wantsMore reports whether the container takes part in this pass. One that got little must show that it was trying to run.
 func (c *Container) wantsMore(now mono.Time, span time.Duration, trying map[*Container]int) bool {
 	s := &c.standing
 	if c.ranAmply(span) {

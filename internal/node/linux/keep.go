@@ -242,7 +242,7 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		}
 		now := mono.Now()
 		node.table.SetExpiry(last.LeaseStart.Add(last.Lease.Expiry))
-		if node.floor = last.Floor; last.WakeAt == 0 { // An agent of 0.1 did not say, and it must not pass for a surge from nothing.
+		if node.floor = last.Floor; last.WakeAt == 0 { // The agent set no alarm, and what it last read must not pass for a surge from nothing.
 			last.Used = never
 		}
 		if last.Beat != 0 && core.Step(now, last.Watch, woken && last.Beat == armedAt) != acting { // Before the first beat, nothing has been started.

@@ -65,7 +65,7 @@ type Config struct {
 	MayStart func(admitted mono.Time) error
 	// Lapsed says the same without waiting.
 	Lapsed func(admitted mono.Time) bool
-	Reads  *proc.Budget
+	Reads  *proc.Budget // For the looks at what commands leave behind.
 	Log    *slog.Logger
 }
 
@@ -91,7 +91,7 @@ func (c *Config) scratch(id container.ID) string {
 	return filepath.Join(c.StateDir, scratchDir, string(id))
 }
 
-// Driver implements [control.Driver]. Only the Supervisor's goroutine may call a method that does not say otherwise.
+// Driver implements [control.Driver]. Only the Supervisor's goroutine may call Start, Recover, Doubt and Close.
 type Driver struct {
 	at       Layout
 	cfg      Config

@@ -88,6 +88,8 @@ type leftoverLooker struct {
 	*task
 	reads *proc.Budget
 	files int // Read so far.
+	// outputs is the named outputs, once all have been found. Every process sees the same, since none can change its root.
+	outputs map[proc.Inode]string
 }
 
 func (l *leftoverLooker) pay() {
@@ -152,6 +154,9 @@ func (l *leftoverLooker) mayAddOutput(pid int) bool {
 
 // namedOutputs returns the named outputs as a process sees them, and whether all are there.
 func (l *leftoverLooker) namedOutputs(pid int) (names map[proc.Inode]string, all bool) {
+	if l.outputs != nil {
+		return maps.Clone(l.outputs), true
+	}
 	names, all = map[proc.Inode]string{}, true
 	for _, name := range slices.Sorted(maps.Keys(l.record.Outputs)) {
 		l.pay()
@@ -161,6 +166,9 @@ func (l *leftoverLooker) namedOutputs(pid int) (names map[proc.Inode]string, all
 			continue
 		}
 		names[proc.InodeInStatx(file)] = name
+	}
+	if all {
+		l.outputs = maps.Clone(names)
 	}
 	return names, all
 }
@@ -185,6 +193,7 @@ func (l *leftoverLooker) note() error {
 	if err != nil && !proc.IsGone(err) {
 		return err
 	}
+	l.outputs = nil // One may have been replaced before the stop.
 	left := leftovers{Version: rundir.Version}
 	for _, pid := range pids {
 		if left.More && (left.OpenOutput != "" || len(l.record.Outputs) == 0) {

@@ -14,11 +14,13 @@ Setting that limit looked like the whole fix. In a group of 64 MiB on Linux 7.3:
 
 The kernel forces a charge through for a socket whose queue is empty, so the limit holds only up to 64 KiB a socket.
 
+On v2 (Linux 6.1, emulated) nothing escaped: the kernel killed a task of 96 MiB with 60 full connections.
+
 **Fix.** A container's buffers are limited to a quarter of its request, and the meters add them to its use and to batch's. One whose heap and buffers pass the request and that quarter ends as `over_memory`.
 The gateway's sockets on the node get a limit too.
 
-**Not chosen.** Taking the quarter out of the memory cap, or killing at the request itself: tasks that work today, and that v2 would only slow, would fail for good. A limit that follows what the heap leaves: the kernel refuses one below present use, and it costs a write for each reading.
+**Not chosen.** Taking the quarter out of the memory cap, or killing at the request itself: a task that works today near its request would fail for good over a few buffers. A limit that follows what the heap leaves: the kernel refuses one below present use, and it costs a write for each reading.
 
 **Cost.** On v1 a container can hold a quarter more than its request, which is counted. Each reading of a group's memory is one more read.
 
-**Tests.** `TestSocketBuffersAreCountedAndHeldNearTheRequest`, `TestAContainerWhoseManySocketsEscapeItsLimitIsKilled`.
+**Tests.** `TestSocketBuffersCountAsTheirContainersMemory`, `TestOnV1SocketBuffersAreHeldToAQuarterOfTheRequest`, `TestAContainerWhoseManySocketsEscapeItsLimitIsKilled`.

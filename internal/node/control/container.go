@@ -103,7 +103,6 @@ func (c *Container) resumeKill() {
 // Confine makes the container's cgroup. It gets a weight, not a quota: v1 refuses to lower a parent's quota under a
 // child's, and a container may as well use what the others leave.
 func (c *Container) Confine(pids int) error {
-	const leastMemory = 8 * grant.MiB // Under a lower cap, not even a launcher would run.
 	g := c.Group
 	if err := g.Make(); err != nil {
 		return err
@@ -113,7 +112,9 @@ func (c *Container) Confine(pids int) error {
 			return err
 		}
 	}
-	errs := []error{g.SetWeight(c.Request.CPU), g.SetMemory(max(c.Request.Memory, leastMemory)), g.DenySwap(), g.KillAsOne(), g.SetPIDs(pids), c.openMeter()}
+	errs := []error{
+		g.SetWeight(c.Request.CPU), g.SetMemory(c.memoryCap()), g.LimitSockets(c.memoryCap()), g.DenySwap(), g.KillAsOne(), g.SetPIDs(pids), c.openMeter(),
+	}
 	return cmp.Or(errs...)
 }
 

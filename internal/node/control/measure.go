@@ -63,6 +63,7 @@ func (t *Table) Measure(now mono.Time, batch *cgroup.Usage, reread func() (cgrou
 	}
 	for i := range t.list { // The caller of Containers still holds it.
 		if c := t.byID[t.list[i].ID]; c != nil {
+			c.killIfSocketsEscape()
 			k := c.State()
 			t.list[i].Memory, t.list[i].Huge, t.list[i].Dirty, t.list[i].Inodes = k.Memory, k.Huge, k.Dirty, k.Inodes
 		}

@@ -41,7 +41,7 @@ import (
 const (
 	// mendEvery is how often containers whose gateway may have died are looked at.
 	mendEvery = 500 * time.Millisecond
-	// gatewayMemory caps the gateway's cgroup.
+	// gatewayMemory caps the gateway's cgroup. On v1 its sockets get half as much again, about what v2 leaves them beside its heap.
 	gatewayMemory = 512 * grant.MiB
 )
 
@@ -341,7 +341,7 @@ func (n *Private) liveGateway() (_ *gatewayProcess, err error) {
 // startGateway runs this same program again. The gateway is beside batch and not in it, since batch's memory cap leaves
 // room only for the containers. What it holds comes off what they may, and goes with the last of them: see dismiss.
 func (n *Private) startGateway() (*gatewayProcess, error) {
-	if err := cmp.Or(n.group.Make(), n.group.YieldCPU(), n.group.SetMemory(gatewayMemory)); err != nil {
+	if err := cmp.Or(n.group.Make(), n.group.YieldCPU(), n.group.SetMemory(gatewayMemory), n.group.LimitSockets(2*gatewayMemory)); err != nil {
 		return nil, err
 	}
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)

@@ -13,13 +13,14 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/sandbox"
 	"sublet.example/sublet/mono"
 )
 
 // countingStore counts the calls of KeepPending that have the generation which it gave.
 type countingStore struct {
-	Store
+	output.Store
 	calls *atomic.Int64
 }
 
@@ -39,8 +40,8 @@ func TestAPendingObjectIsKeptForAsLongAsItsContainerRuns(t *testing.T) {
 		running, changed := newTask(Layout{}, record{ID: "running"}), make(chan struct{}, 1)
 		r := &Driver{suspect: make(chan struct{}, 1), live: liveSet{tasks: map[*task]*cgroup.OOMWatch{running: nil}}}
 		s := countingStore{calls: new(atomic.Int64)}
-		r.cfg.Store, r.cfg.StoreChanged = s, changed
-		if err := r.restoreCheckpoint(running, &sandbox.Plan{Scratch: t.TempDir(), Checkpoint: "/tmp/saved", UID: os.Getuid(), GID: os.Getgid()}, ""); err != nil {
+		r.cfg.Store, r.cfg.StoreChanged, r.cfg.StateDir = s, changed, t.TempDir()
+		if err := r.restoreCheckpoint(running, &sandbox.Plan{Checkpoint: "/tmp/saved", UID: os.Getuid(), GID: os.Getgid()}, ""); err != nil {
 			t.Fatal(err)
 		}
 		changed <- struct{}{}
@@ -66,7 +67,7 @@ func TestAnAttemptCountsAsLapsedUnlessThisAgentSawItsLeaseHold(t *testing.T) {
 	} {
 		r := new(Driver)
 		r.cfg.Lapsed = func(mono.Time) bool { return c.paused }
-		if got := r.attempt(newTask(Layout{}, record{ID: "c"}), c.end).Lapsed(); got != c.want {
+		if got := r.checkpoint(newTask(Layout{}, record{ID: "c"}), c.end).Attempt.Lapsed(); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
@@ -74,8 +75,8 @@ func TestAnAttemptCountsAsLapsedUnlessThisAgentSawItsLeaseHold(t *testing.T) {
 
 func TestARestoreThatOutlivedItsLeaseIsNoFaultOfTheStore(t *testing.T) {
 	r, task := new(Driver), newTask(Layout{RunDir: t.TempDir()}, record{ID: "c"})
-	r.cfg.Store = failingStore{err: store.ErrSuperseded}
-	err := r.restoreCheckpoint(task, &sandbox.Plan{Scratch: t.TempDir(), UID: os.Getuid(), GID: os.Getgid()}, "")
+	r.cfg.Store, r.cfg.StateDir = failingStore{err: store.ErrSuperseded}, t.TempDir()
+	err := r.restoreCheckpoint(task, &sandbox.Plan{UID: os.Getuid(), GID: os.Getgid()}, "")
 	if end := task.State().End; err == nil || end.Reason != container.LeaseExpired {
 		t.Errorf("it gave %v, and ends as %+v", err, end)
 	}

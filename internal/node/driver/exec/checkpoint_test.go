@@ -28,7 +28,7 @@ import (
 
 // pulseStore says what is asked of it.
 type pulseStore struct {
-	Store
+	output.Store
 	calls chan string
 }
 
@@ -68,7 +68,7 @@ func TestTheNextAttemptWaitsWhileADiskHoldsUpTheSave(t *testing.T) {
 
 // fullStore refuses small writes until one time, and saves until another.
 type fullStore struct {
-	Store
+	output.Store
 	small, large time.Time
 }
 
@@ -111,7 +111,7 @@ func TestASaveOutlastsAStoreThatTakesNothing(t *testing.T) {
 
 // failingStore fails each restore.
 type failingStore struct {
-	Store
+	output.Store
 	err error
 }
 
@@ -123,9 +123,9 @@ func TestAFailedRestoreNamesTheDiskOrTheStoreAndClosesTheNode(t *testing.T) {
 	for want, err := range map[string]error{"the store failed": unix.EIO, "the node's disk failed": store.OwnDiskError{Err: unix.EIO}} {
 		synctest.Test(t, func(t *testing.T) {
 			r := new(Driver)
-			r.cfg.Store = failingStore{err: err}
+			r.cfg.Store, r.cfg.StateDir = failingStore{err: err}, t.TempDir()
 			task := newTask(Layout{RunDir: t.TempDir()}, record{ID: "c"})
-			e := startFailed(r.restoreCheckpoint(task, &sandbox.Plan{Scratch: t.TempDir(), UID: os.Getuid(), GID: os.Getgid()}, ""))
+			e := startFailed(r.restoreCheckpoint(task, &sandbox.Plan{UID: os.Getuid(), GID: os.Getgid()}, ""))
 			end := e.decide()
 			r.noteFailure(e.nodesFailure(), true)
 			if end.Reason != container.NodeFault || !strings.Contains(end.Detail, want) || !strings.Contains(r.CantStart(), want) {

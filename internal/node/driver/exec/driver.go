@@ -41,7 +41,7 @@ type Options struct {
 	Network Network // Nil means that containers share the node's.
 	// ClusterDNS returns what the machine's kubelet gives its pods. It may be nil.
 	ClusterDNS func() clusterdns.Settings
-	Store      Store // Nil means that output stays on the node, and that there are no checkpoints.
+	Store      output.Store // Nil means that output stays on the node, and that there are no checkpoints.
 	// StoreChanged has a value when the outcome of the store's Check may have changed. It may be nil.
 	StoreChanged <-chan struct{}
 	Pool         func() string // Returns the node's present pool. It may be nil.

@@ -217,7 +217,7 @@ func (e *evidence) nodesFailure() error {
 	case e.endedByItself():
 		failure = e.unkept
 	}
-	if sandbox.IsNodeFault(failure) || isCopyError(failure) {
+	if sandbox.IsNodeFault(failure) || output.IsCopyError(failure) {
 		return failure
 	}
 	return nil

@@ -33,7 +33,7 @@ var (
 	late       = &container.End{Reason: container.PastDeadline}
 	unstamped  = new(nodeFault(scratch.ErrUnstamped))
 	errNoDisk  = errors.New("no disk")
-	errNoStore = copyFailed(errors.New("no bucket"))
+	errNoStore = output.CopyFailed(errors.New("no bucket"))
 	missing    = output.Defect{Cause: container.CauseMissingOutput, Detail: "no output out"}
 	daemon     = leftovers{Names: []string{"ssh-agent"}}
 	writer     = leftovers{Names: []string{"tee"}, OpenOutput: "out"}

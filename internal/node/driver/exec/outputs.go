@@ -43,11 +43,11 @@ func (d *Driver) upload(ctx context.Context, t *task) error {
 	if err := d.logs.CheckWhole(t.ID); err != nil {
 		return err
 	}
-	err := persist(ctx, func(ctx context.Context) error {
+	err := output.Persist(ctx, func(ctx context.Context) error {
 		return d.logs.Upload(ctx, d.cfg.Store, t.ID, t.record.Pool, d.files(t))
 	})
 	if err != nil {
-		return copyFailed(err)
+		return output.CopyFailed(err)
 	}
 	_ = os.WriteFile(t.Folder.Path(storedFile), nil, 0o600) // Without it, this is done again.
 	return nil

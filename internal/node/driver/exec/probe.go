@@ -14,6 +14,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/internal/node/rundir"
 	"sublet.example/sublet/internal/node/scratch"
@@ -42,7 +43,7 @@ func (d *Driver) CantStart() string {
 // noteFailure acts on [evidence.nodesFailure]. Such work is run again, and a node that fails at once always has room, so it would
 // otherwise draw the whole queue through itself.
 func (d *Driver) noteFailure(err error, image bool) {
-	if image && !isCopyError(err) { // Bare commands go on while containerd is down.
+	if image && !output.IsCopyError(err) { // Bare commands go on while containerd is down.
 		d.imageRest.begin()
 	} else {
 		d.setCantStart(err)

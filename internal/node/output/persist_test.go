@@ -1,6 +1,6 @@
 //go:build linux
 
-package exec
+package output
 
 import (
 	"context"
@@ -29,7 +29,7 @@ func TestTheStoreIsGivenAMinuteOfFailuresHoweverLongATryTakes(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			err := persist(t.Context(), func(context.Context) error {
+			err := Persist(t.Context(), func(context.Context) error {
 				if c.times--; c.times < 0 {
 					return nil
 				}

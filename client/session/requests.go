@@ -14,7 +14,7 @@ const (
 	// A request counts against the window until it is answered, or for this long. Prompt answers thus pace the
 	// requests to what the brokers can take, while slow ones (a far scheduler, a frozen broker) can't stop the rest.
 	windowSpan = 100 * time.Millisecond
-	// minWindow keeps a burst's answers prompt. A window that stays full widens to wideWindow (rounds.go).
+	// minWindow keeps a burst's answers prompt.
 	minWindow = 800
 	// nodesPerSlot grows the window with the fleet.
 	nodesPerSlot = 48

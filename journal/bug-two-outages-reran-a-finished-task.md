@@ -8,4 +8,4 @@
 
 **Not chosen.** Storing the offset, for the next leader. That costs a row for each 256 KiB, and a takeover only costs time: it starts the minute afresh too.
 
-**Tests.** `TestACopyGoesOnWhereItStopped`, `TestOutputIsNotLostWhileItsCopyAdvances`.
+**Tests.** `TestACopyGoesOnWhereItStoppedThroughOutagesOfUnderAMinute`, `TestOutputIsNotLostWhileItsCopyAdvances`.

@@ -227,7 +227,7 @@ func (t thresholds) onDisk(disk *unix.Statfs_t) (grant.Bytes, int64) {
 
 // imagesFull stops batch from pulling images onto a disk where the kubelet is close to a threshold.
 func (s *Source) imagesFull(t thresholds) string {
-	if s.cfg.ImageDir == "" {
+	if s.cfg.ImageDir == "" || linux.SameDisk(s.cfg.ImageDir, s.cfg.StateDir) { // The floor covers that one.
 		return ""
 	}
 	disk, err := statDisk(s.cfg.ImageDir)

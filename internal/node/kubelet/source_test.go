@@ -251,7 +251,7 @@ func TestNothingIsLentBesidePodsWhoseThresholdsAreUnknown(t *testing.T) {
 	if got := m.find(New(m.cfg)); got.Floor != want || got.Closed != "" {
 		t.Errorf("with a file of the operator's: %+v", got)
 	}
-	m.cfg.ImageDir, m.cfg.DiskReserve = m.dir, 1<<60
+	m.cfg.ImageDir, m.cfg.DiskReserve = "/proc", grant.MiB // It has no free block.
 	if got := m.find(New(m.cfg)); got.Closed == "" {
 		t.Error("the images' disk is too full, and the node is open")
 	}

@@ -11,6 +11,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/scratch"
 )
 
 const (
@@ -49,14 +50,25 @@ func (f Floor) leastFiles() int64 { return f.Files + min(max(filesReserve, f.Fil
 // Breach says why batch must leave, if the disk that holds dir or the machine's PIDs are too close to the floor.
 // The reserves of inodes and PIDs are added here; that of disk space is the caller's to add.
 func (f Floor) Breach(dir string) string {
-	switch disk, err := ReadDisk(dir); {
-	case err != nil:
+	disk, err := ReadDisk(dir)
+	if err != nil {
 		return err.Error()
+	}
+	return cmp.Or(f.diskBreach(dir, disk), f.pidBreach())
+}
+
+func (f Floor) diskBreach(dir string, disk scratch.Room) string {
+	switch {
 	case disk.Bytes < f.Disk:
 		return fmt.Sprintf("the disk of %s has under %v free", dir, f.Disk)
 	case disk.Files < f.leastFiles():
 		return fmt.Sprintf("the disk of %s has under %d inodes free", dir, f.leastFiles())
-	case f.PIDs == 0:
+	}
+	return ""
+}
+
+func (f Floor) pidBreach() string {
+	if f.PIDs == 0 {
 		return ""
 	}
 	// Batch's own cap stops it a whole reserve above the floor, so only others can bring the machine this low.

@@ -16,6 +16,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/internal/node/scratch"
 )
 
@@ -103,32 +104,55 @@ func (h *Host) keepCheckingLocal(ctx context.Context) {
 	})
 }
 
-func (h *Host) checkLocal() {
-	state := &localState{off: IsSwitchedOff(h.cfg.StateDir)}
-	found, _ := h.finder.findings() // Old ones will do.
-	state.floor = found.Floor
-	state.floor.Disk += h.cfg.DiskReserve
-	reopening, margin := Floor{Disk: h.cfg.DiskReserve / 4, Files: filesReserve}, Floor{}
+// SameDisk reports whether two folders are, or would be made, on one file system.
+func SameDisk(a, b string) bool {
+	first, err := proc.InodeOf(Nearest(a))
+	if err != nil {
+		return false
+	}
+	second, err := proc.InodeOf(Nearest(b))
+	return err == nil && first.Device == second.Device
+}
+
+// checkDisks notes the room for scratch space, and says why all of batch must leave, if a disk is too short for it to stay.
+func (h *Host) checkDisks(state *localState) (closed string) {
+	dir, reserve := h.cfg.StateDir, h.cfg.DiskReserve
+	free, err := ReadDisk(dir)
+	if err != nil {
+		return err.Error()
+	}
+	state.disk = free
+	reopening, margin := scratch.Room{Bytes: reserve / 4, Files: filesReserve}, scratch.Room{}
 	last := h.local.Load()
 	wasOpen := last == nil || last.closed == ""
 	if !wasOpen { // Or it would open again as soon as its victims were gone.
 		margin = reopening
 	}
-	need := state.floor
-	need.Disk, need.Files = need.Disk+margin.Disk, need.Files+margin.Files
-	// Breach comes first, so that the reading below sees what it saw.
-	state.closed = cmp.Or(need.Breach(h.cfg.StateDir), found.Closed)
-	var unread error // Breach reports it.
-	if state.disk, unread = ReadDisk(h.cfg.StateDir); unread == nil {
-		h.driver.NoteRoom(state.disk.Bytes - need.Disk)
-		if ofFiles := state.disk.Files < need.leastFiles(); wasOpen && state.closed != "" && (ofFiles || state.disk.Bytes < need.Disk) {
-			h.driver.NoteShortage(ofFiles, scratch.Room{Bytes: reopening.Disk, Files: reopening.Files})
+	need := Floor{Disk: state.floor.Disk + margin.Bytes, Files: state.floor.Files + margin.Files}
+	h.driver.NoteRoom(free.Bytes - need.Disk)
+	closed = need.diskBreach(dir, free)
+	if wasOpen {
+		least := scratch.Room{Bytes: need.Disk, Files: need.leastFiles()}
+		slack := scratch.Room{Bytes: reserve / 2, Files: (least.Files - need.Files) / 2}
+		if h.driver.EvictForDisk(scratch.Reading{Free: free, Least: least, Slack: slack}) {
+			closed = ""
+		} else if closed != "" {
+			h.driver.NoteShortage(free.Files < least.Files, reopening)
 		}
 	}
-	if h.cfg.ImageDir != "" { // A pull onto a full disk would fail its task for good.
-		images := Floor{Disk: h.cfg.DiskReserve + margin.Disk, Files: margin.Files}
-		state.closed = cmp.Or(state.closed, images.Breach(Nearest(h.cfg.ImageDir)))
+	if h.cfg.ImageDir != "" && !SameDisk(h.cfg.ImageDir, dir) { // A pull onto a full disk would fail its task for good.
+		images := Floor{Disk: reserve + margin.Bytes, Files: margin.Files}
+		closed = cmp.Or(closed, images.Breach(Nearest(h.cfg.ImageDir)))
 	}
+	return closed
+}
+
+func (h *Host) checkLocal() {
+	state := &localState{off: IsSwitchedOff(h.cfg.StateDir)}
+	found, _ := h.finder.findings() // Old ones will do.
+	state.floor = found.Floor
+	state.floor.Disk += h.cfg.DiskReserve
+	state.closed = cmp.Or(h.checkDisks(state), state.floor.pidBreach(), found.Closed)
 	if err := found.reach.confine(h.cfg.Scope.batch()); err != nil {
 		state.closed = cmp.Or(state.closed, err.Error())
 	}

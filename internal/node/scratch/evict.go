@@ -77,11 +77,21 @@ func (g *Guard) Evict(now Reading, users func() []User) (underWay bool) {
 		g.eviction = &eviction{began: time.Now()}
 	}
 	lacks := now.lacks()
+	g.evicting.Store(lacks.over(Room{})) // Before any kill, so that a victim's next try is not let in beside its files.
 	underWay = lacks.over(Room{}) && !lacks.over(now.Slack) && time.Since(g.eviction.began) < evictWithin && g.advance(now, fell, users)
 	if !underWay {
 		g.eviction = nil
+		g.evicting.Store(false)
 	}
 	return underWay
+}
+
+// Evicting says why the node should start no container just now, or is empty. Any goroutine may call it.
+func (g *Guard) Evicting() string {
+	if !g.evicting.Load() {
+		return ""
+	}
+	return "the disk of " + g.Disk.cfg.StateDir + " is short, until the containers that filled it are cleared away"
 }
 
 // advance counts and kills if that is due, and reports whether the rest of batch may stay until the next look.

@@ -68,7 +68,7 @@ func (s *shortage) look() (open bool) {
 
 func (s *shortage) expect(t *testing.T, open bool, named container.ID, ended ...container.ID) {
 	t.Helper()
-	if got := s.look(); got != open || !slices.Equal(slices.Sorted(maps.Keys(s.ends)), ended) {
+	if got := s.look(); got != open || (s.Evicting() != "") != open || !slices.Equal(slices.Sorted(maps.Keys(s.ends)), ended) {
 		t.Fatalf("the node stays open: %t; these have ended: %v", got, s.ends)
 	}
 	for id, end := range s.ends {

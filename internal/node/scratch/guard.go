@@ -56,7 +56,8 @@ type Guard struct {
 	countedAt time.Time
 	restUntil time.Time
 
-	counts atomic.Pointer[[2]count] // The last, and the last that had settled by then.
+	counts   atomic.Pointer[[2]count] // The last, and the last that had settled by then.
+	evicting atomic.Bool
 
 	// Only Evict touches these.
 	lastFree Room

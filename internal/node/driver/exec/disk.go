@@ -74,11 +74,19 @@ func (d *Driver) CheckScratch(free scratch.Room) {
 	if room := d.room.Load(); room != nil && *room < 0 {
 		d.logs.DropLong()
 	}
-	var users []scratch.User
+	d.scratch.Check(free, d.scratchUsers())
+}
+
+func (d *Driver) scratchUsers() (users []scratch.User) {
 	for t := range d.live.all() {
 		users = append(users, d.scratchUser(t))
 	}
-	d.scratch.Check(free, users)
+	return users
+}
+
+// EvictForDisk is [scratch.Guard.Evict].
+func (d *Driver) EvictForDisk(now scratch.Reading) (underWay bool) {
+	return d.scratch.Evict(now, d.scratchUsers)
 }
 
 // StampDisk is [scratch.Disk.Step].

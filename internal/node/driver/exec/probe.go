@@ -37,7 +37,7 @@ func (d *Driver) CantStart() string {
 	if why := d.cantStart.Load(); why != nil {
 		return *why
 	}
-	return d.disk.Stalled(scratch.SlowAfter)
+	return cmp.Or(d.disk.Stalled(scratch.SlowAfter), d.scratch.Evicting())
 }
 
 // noteFailure acts on [evidence.nodesFailure]. Such work is run again, and a node that fails at once always has room, so it would

@@ -8,8 +8,8 @@ const (
 	// CauseSignal is a NodeFault whose command died of a SIGKILL or a SIGTERM that Sublet did not send. The kernel does not
 	// say who did, so a task that ends this way time after time is sending it itself. See [MaxSignalled].
 	CauseSignal Cause = iota + 1
-	// CauseFilledDisk is a NodeFault whose container held more of the node's disk than any other when that ran short.
-	// It may fit elsewhere or later, but a scheduler should let it wait, since each try can cost a node all of its batch.
+	// CauseFilledDisk is a NodeFault whose container had filled the node's disk.
+	// It may fit elsewhere or later, but a scheduler should let it wait, since each try takes the disk to its reserve.
 	CauseFilledDisk
 
 	// CauseSlowToFree is a ReclaimedMemory for the container's own sake. No service wanted its memory, but one might have,

@@ -69,6 +69,8 @@ gave it back at once. It saw the disk low in 2 of 200 trials where the call fitt
 
 None of these is in the product. In the open case of a full disk, the command was itself told `ENOSPC`, and chose to exit 0.
 
+**Now an assumption.** `sublet doctor` warns unless the file system holds nothing but `state-dir`. Batch is refused `fallocate`, so such a disk can't go from roomy to full between two stamps.
+
 **Cost.** A few system calls ten times a second while there are containers, and one more small process. A full disk ends all of a node's containers, also those that wrote nothing, and so does a pause of the whole machine for 20 s.
 
-**Tests.** `stamp_test.go` in `internal/node/daemon`, which has the open cases too, `stamp_test.go` in `runner` and `TestASealTakesEveryPartOfItsProof`.
+**Tests.** `stamp_test.go` in `internal/node/daemon`, which has the open cases too, `stamp_test.go` in `scratch` and `TestASealTakesEveryPartOfItsProof`.

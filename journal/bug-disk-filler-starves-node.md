@@ -10,6 +10,6 @@ The scheduler has it wait 10 s, 80 s and so on, and `explain` says why. Only the
 **Not chosen.** Bounding scratch space by the room at the start, or failing after some tries: a service that fills the disk would then fail a sound task for good.
 Killing the largest alone, and the rest only if that does not help: the count and the removal take seconds, which the kubelet's threshold does not leave.
 
-**Still open** as `disk-filler-kills-neighbours`: each try still kills the neighbours. Files that have no name may be gone before they are counted.
+**Later,** the node learned to [evict the filler alone](disk-eviction.md). This rule is what it falls back on. Files that have no name may be gone before they are counted.
 
 **Tests.** `TestOnlyTheLargestHolderIsNamedForAShortDisk`, `TestAShortDiskIsLaidToTheContainerThatHoldsIt`, `TestATaskThatFillsADiskWaitsAndItsNeighbourDoesNot`.

@@ -8,6 +8,6 @@
 
 **Not chosen.** Comparing with what the disk lacks: a slow writer is seen when it lacks next to nothing.
 
-**Left.** A task that does hold much still waits if a service took the last of the room. `disk-filler-kills-neighbours` says so.
+**Later.** A task that holds much is no longer named if a service took most of the room, where it is [evicted alone](disk-eviction.md).
 
 **Test.** `TestOnlyTheLargestHolderIsNamedForAShortDisk`.

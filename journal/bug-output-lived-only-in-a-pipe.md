@@ -19,5 +19,5 @@ A drain ends only when the pipe is empty. An agent gives a holder to each runnin
 
 **Cost.** One more fork for each start, and one idle shell for each container, outside batch's cap. A container of 0.2.0 that exits while nothing holds its output now runs again.
 
-**Tests.** `holder_test.go` and `survival_test.go` in `internal/node/daemon`, and `proof_test.go` in `runner`.
+**Tests.** `holder_test.go` and `survival_test.go` in `internal/node/daemon`, and `seal_test.go` in `output`.
 The long form of the second ran 10,000 tasks through 108 kills, restarts and pauses, with a store and again with none, and each had exactly its bytes. The short form fails on 0.2.0.

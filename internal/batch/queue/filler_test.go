@@ -1,13 +1,11 @@
 package queue
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	"sublet.example/sublet/internal/batch/retry"
 )
@@ -38,24 +36,4 @@ func TestATaskThatFillsADiskWaitsAndItsNeighbourDoesNot(t *testing.T) {
 		w.settle()
 		w.want(filler, Running, uint32(2*i+2))
 	}
-}
-
-// A node kills all of its batch for a short disk, so a neighbour has only as long as the filler waits.
-func TestALongTaskFinishesBesideOneThatFillsTheDisk(t *testing.T) {
-	const needs = 7 * time.Hour
-	w := newWorld(t, 2)
-	filler, longest := w.submit(queuetest.JobSpec()(0)), time.Duration(0)
-	for range 10 {
-		w.settle()
-		w.end(w.task(filler).Container, container.NodeFault, 137)
-		w.ends[len(w.ends)-1].End.Cause = container.CauseFilledDisk
-		w.hear()
-		longest = max(longest, w.backoffs.until(w.tasks[filler]).Sub(w.now))
-		w.endFirstBackoff()
-	}
-	var broken error
-	if longest < needs {
-		broken = fmt.Errorf("a task of %v is killed at least every %v", needs, longest)
-	}
-	knownbug.Shows(t, "disk-filler-kills-neighbours", "every 6h0m0s", broken)
 }

@@ -3,6 +3,7 @@
 package scratch
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 )
 
 // shortage is a disk of 10,000 MiB with a reserve of 2,000, in virtual time. Its containers hold only files with no name.
@@ -122,10 +124,6 @@ func TestAllOfBatchGoesUnlessAnEvictionWillDoInTime(t *testing.T) {
 			s.service, s.held["filler"] = 8000, 100
 			s.expect(t, false, "")
 		},
-		"half of the reserve went at once": func(t *testing.T, s *shortage) {
-			s.held["filler"] = 9100
-			s.expect(t, false, "")
-		},
 		"it goes while the victim's files are removed": func(t *testing.T, s *shortage) {
 			s.held["filler"] = 8100
 			s.expect(t, true, "filler", "filler")
@@ -147,6 +145,18 @@ func TestAllOfBatchGoesUnlessAnEvictionWillDoInTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { inShortage(t, map[container.ID]grant.Bytes{"neighbour": 0}, story) })
 	}
+}
+
+// By then the disk may refuse a write before the next stamp, so no container can be vouched for.
+func TestANeighbourOutlivesAFillerThatTakesHalfOfTheReserveBetweenTwoLooks(t *testing.T) {
+	inShortage(t, map[container.ID]grant.Bytes{"neighbour": 0}, func(t *testing.T, s *shortage) {
+		s.held["filler"] = 9100
+		var broken error
+		if !s.look() {
+			broken = errors.New("all of batch must go")
+		}
+		knownbug.Shows(t, "disk-filler-kills-neighbours", "all of batch", broken)
+	})
 }
 
 func TestASlowCountIsWaitedForWhileTheDiskFillsSlowly(t *testing.T) {

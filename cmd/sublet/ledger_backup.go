@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member"
 )
 
@@ -76,7 +78,7 @@ func (c *ledgerRestoreCmd) Run() error {
 	if err := broker.Migrate(backup, time.Now()); err != nil {
 		notify(fmt.Sprintf("any stops, cordons and drains of 0.1.0 stay in the policy's text: %v", err))
 	}
-	cluster, err := member.Restore(c.Data, self.Name, c.Members, backup, maxLease)
+	cluster, err := member.Restore(c.Data, self.Name, c.Members, backup, cmp.Or(maxLease, ledger.DefaultMaxLease))
 	return say(err, "Restored into %s, as cluster %016x. Start the other members with empty folders.\n"+
 		"No work starts until the brokers' --max-lease has passed, as forgotten containers may still run.", c.Data, uint64(cluster))
 }

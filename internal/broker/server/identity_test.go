@@ -140,3 +140,25 @@ func TestStatusNamesANodeThatACloneKeepsClaiming(t *testing.T) {
 		})
 	})
 }
+
+func TestASchedulerThatRepeatsWhenItsSessionOpenedCanShowAnUnknownCluster(t *testing.T) {
+	c := newCluster(t, 1)
+	s, viewer := c.as(c.brokers[0], pki.Scheduler, "default"), c.as(c.brokers[0], pki.Viewer)
+	cluster := func() string { return must(viewer.GetStatus(t.Context(), &pb.GetStatusRequest{})).GetCluster() }
+	open := func() (opened *pb.OpenSessionResponse) {
+		c.eventually("a session opens", func() bool {
+			opened, _ = s.OpenSession(t.Context(), &pb.OpenSessionRequest{Pool: "default"})
+			return opened != nil
+		})
+		return opened
+	}
+	before := cluster()
+	must(0, c.member.Close())
+	c.startMember(listenOn(c.members[0].Address))
+	beat := api.Heartbeat{Session: api.Session{Cluster: 5, Pool: "default", Number: 1}}
+	beat.OpenedAt = must(apipb.OpenedFrom(open())).OpenedAt
+	c.eventually("the cluster has a new id", func() bool {
+		_, _ = s.Heartbeat(t.Context(), apipb.HeartbeatTo(beat))
+		return cluster() != before
+	})
+}

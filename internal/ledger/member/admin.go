@@ -34,8 +34,8 @@ func writeLedger(w io.Writer, l *ledger.Ledger) error {
 }
 
 // Restore is Found with what [ReadBackup] returned. The cluster gets a new id, so that no version, cursor or member of
-// the old one can be mistaken for its own. MaxLease is the longest lease that the old one may have given, or zero
-// to leave that to the brokers.
+// the old one can be mistaken for its own. MaxLease is the longest lease that the old one may have given. Once the cluster has
+// the newest format, a longer one of the brokers' counts too.
 func Restore(dir, name string, members []Peer, l *ledger.Ledger, maxLease time.Duration) (grant.ClusterID, error) {
 	return raftlog.Found(dir, name, members, func(cluster grant.ClusterID, w io.Writer) error {
 		l.Restart(cluster, maxLease)

@@ -62,8 +62,8 @@ func TestARestoreFreesNoNameOfANode(t *testing.T) {
 
 	for name, good := range map[string]bool{"stolen": false, "never-linked": true} {
 		must(0, os.WriteFile(filepath.Join(folders[name], pki.AuthorityFile), []byte(s.address), 0o600))
-		if renewed, _, err := authority.Renew(t.Context(), must(pki.Load(folders[name])), true); renewed != good {
-			t.Errorf("%s is renewed: %t, %v", name, renewed, err)
+		if isRenewed(t, c, must(pki.Load(folders[name]))) != good {
+			t.Errorf("%s is renewed: %t", name, !good)
 		}
 	}
 	must(s.Revoke(pki.Identity{Role: pki.Node, Name: "never-linked"}))

@@ -24,6 +24,16 @@ func (s served) holder(role pki.Role, name string) *pki.Credentials {
 	return must(pki.Load(dir))
 }
 
+// isRenewed asks until the authority signs or refuses. It does neither while a busy broker is not ready.
+func isRenewed(t *testing.T, c *benchtest.Cluster, who *pki.Credentials) (renewed bool) {
+	c.Await("the authority decides", func() bool {
+		var err error
+		renewed, _, err = authority.Renew(t.Context(), who, true)
+		return renewed || errors.As(err, new(authority.RefusalError))
+	})
+	return renewed
+}
+
 func TestASerialThatTheLedgerHasJustListedIsNotRenewed(t *testing.T) {
 	t.Parallel()
 	c, dir := benchtest.Start(t, benchtest.Options{}), t.TempDir()
@@ -33,11 +43,8 @@ func TestASerialThatTheLedgerHasJustListedIsNotRenewed(t *testing.T) {
 	gone, stays := s.holder(pki.Operator, "gone"), s.holder(pki.Operator, "stays")
 	replaced := pki.Serial(stays.Certificate())
 	revokeSerial(t, c, pki.Serial(gone.Certificate()))
-	if _, _, err := authority.Renew(t.Context(), gone, true); !errors.As(err, new(authority.RefusalError)) {
-		t.Errorf("the renewal gave %v", err)
-	}
-	if _, _, err := authority.Renew(t.Context(), stays, true); err != nil {
-		t.Fatal(err)
+	if isRenewed(t, c, gone) || !isRenewed(t, c, stays) {
+		t.Fatal("the wrong one is renewed")
 	}
 	revokeSerial(t, c, replaced)
 	publish(t, s.Store, c)
@@ -97,8 +104,8 @@ func TestARotationWaitsForAHolderThatARestoreForgot(t *testing.T) {
 	}
 	for each, good := range map[*pki.Credentials]bool{forgotten: true, fired: false} {
 		must(0, os.WriteFile(filepath.Join(each.Folder(), pki.AuthorityFile), []byte(s.address), 0o600))
-		if renewed, _, err := authority.Renew(t.Context(), each, false); renewed != good || errors.As(err, new(authority.RefusalError)) == good {
-			t.Fatalf("%v got %t, %v", each.Identity(), renewed, err)
+		if isRenewed(t, c, each) != good {
+			t.Fatalf("%v is renewed: %t", each.Identity(), !good)
 		}
 	}
 	must(s.Rotate(nil, false))

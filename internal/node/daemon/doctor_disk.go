@@ -41,7 +41,7 @@ func checkOwnDisk(state string) error {
 		return err
 	}
 	path = filepath.Join(resolved, strings.TrimPrefix(path, nearest))
-	mounts, err := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return !isWithin(path, m.Mountpoint), false })
+	mounts, err := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return !scratch.Beneath(path, m.Mountpoint), false })
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func checkOwnDisk(state string) error {
 	if mount.Root != "/" {
 		return fmt.Errorf("%s is only a part of the file system of %s", mount.Mountpoint, mount.Source)
 	}
-	for dir := filepath.Dir(path); dir != mount.Mountpoint && isWithin(dir, mount.Mountpoint); dir = filepath.Dir(dir) {
+	for dir := filepath.Dir(path); dir != mount.Mountpoint && scratch.Beneath(dir, mount.Mountpoint); dir = filepath.Dir(dir) {
 		if other := besides(dir); other != "" {
 			return fmt.Errorf("scratch space shares its file system with %s", other)
 		}
@@ -70,8 +70,4 @@ func besides(path string) string {
 		}
 	}
 	return ""
-}
-
-func isWithin(path, dir string) bool {
-	return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/")
 }

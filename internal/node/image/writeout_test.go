@@ -22,6 +22,8 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
+	"sublet.example/sublet/internal/node/scratch"
+	"sublet.example/sublet/internal/node/scratch/scratchtest"
 )
 
 func TestAContainerFindsNoneOfItsImageInAnothersCache(t *testing.T) {
@@ -92,6 +94,22 @@ func TestALayerWhoseWriteFailedIsUnpackedAgain(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The file whose write failed is gone by the time of the sync, as one of the layer's is once the kernel has dropped its inode.
+func TestALayerIsNotCommittedIfItsDiskFailedAnyWriteMeanwhile(t *testing.T) {
+	r := newRig(t)
+	agent, spec := r.agent(), &container.Spec{Image: r.name, Login: good}
+	failWrites := scratchtest.ThinDisk(t, filepath.Join(filepath.Dir(r.socket), "root/io.containerd.snapshotter.v1.overlayfs/snapshots"))
+	agent.awaitWrites = func(int) error {
+		failWrites()
+		agent.awaitWrites = awaitWrites
+		return nil
+	}
+	if _, err := agent.Prepare(t.Context(), "first", spec); !errors.Is(err, scratch.ErrWriteFailed) || !isNodeFault(err) {
+		t.Error("the start during a failed write:", err)
+	}
+	r.expect(agent, "next", good, true)
 }
 
 // afterAFailedWrite returns what is wrong with the next agent's start. The first agent calls hear as a write fails.

@@ -70,11 +70,11 @@ func AsSeen(inScratch, checkpoint string) string {
 // locate takes a path with no link before its last part.
 func (r *remains) locate(path string) (string, error) {
 	for _, m := range r.mounts {
-		if beneath(path, m.at) {
+		if scratch.Beneath(path, m.at) {
 			return m.from + strings.TrimPrefix(path, m.at), nil
 		}
 	}
-	if len(r.layers) == 0 || slices.ContainsFunc(scratch.KernelFolders, func(dir string) bool { return beneath(path, dir) }) {
+	if len(r.layers) == 0 || scratch.Beneath(path, scratch.KernelFolders...) {
 		return "", errOutside
 	}
 	stack := r.layers
@@ -86,10 +86,6 @@ func (r *remains) locate(path string) (string, error) {
 		}
 	}
 	return stack[0], nil
-}
-
-func beneath(path, dir string) bool {
-	return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/")
 }
 
 // lookUp finds a name in folders that an overlay merges, as filesystems/overlayfs.rst says: a file hides all beneath it,

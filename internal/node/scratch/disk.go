@@ -15,6 +15,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +45,11 @@ const (
 
 // KernelFolders are mounted afresh for each container, so nothing in them is in scratch space.
 var KernelFolders = []string{"/dev", "/proc", "/sys"}
+
+// Beneath reports whether a clean path is one of some folders, or is in one.
+func Beneath(path string, dirs ...string) bool {
+	return slices.ContainsFunc(dirs, func(dir string) bool { return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/") })
+}
 
 // Config says where a node's scratch space is, and how it is watched.
 type Config struct {

@@ -6,45 +6,73 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/lab/bench/programs"
 )
 
 type benchProgramsCmd struct {
-	Services   []string             `env:"-" default:"nginx,postgres" placeholder:"NAME" help:"The services, of nginx, postgres, redis and commits (default: ${default})."`
-	Batch      []string             `env:"-" default:"xz,zstd,sort,go-build,ffmpeg,writer" placeholder:"KIND" help:"The batch programs, of those and big-sort (default: ${default})."`
-	Requests   float64              `env:"-" default:"1" placeholder:"SHARE" help:"Have each task request this share of its usual CPU (default: ${default})."`
-	Contenders []programs.Contender `env:"-" default:"alone,cpu.idle,koordinator,sublet,sublet+targets" placeholder:"WAY" help:"What runs batch (default: ${default}). sublet+probe adds a probe for nginx. sublet:DIR runs the programs in DIR. cpu.idle:tasks=4:quota=0.9 runs so many tasks under that share of the idle CPU."`
+	Contenders []programs.Contender `env:"-" default:"cpu.idle,sublet" placeholder:"WAY" help:"What runs batch, after the services have run alone (default: ${default}). Also koordinator. sublet+targets declares the services' targets, and sublet+probe adds a probe for nginx. sublet:DIR runs the programs in DIR. cpu.idle:tasks=4:quota=0.9 runs so many tasks under that share of the idle CPU."`
 	Runs       int                  `env:"-" default:"1" placeholder:"N" help:"Run each contender this many times (default: ${default})."`
+	Nodes      int                  `env:"-" default:"1" placeholder:"N" help:"Do all of that on so many nodes at once (default: ${default})."`
+	Quick      bool                 `env:"-" help:"For tuning: warm up for 10 s, make each phase and the rush 8 s, and value the tasks roughly."`
 
-	Cores    uint16        `env:"-" default:"8" placeholder:"N" help:"The node's cores (default: ${default}). The machine needs at least one more."`
-	Memory   string        `env:"-" default:"24Gi" placeholder:"SIZE" help:"The node's memory (default: ${default})."`
-	Data     string        `env:"-" default:"2Gi" placeholder:"SIZE" help:"The size of the table that postgres reads (default: ${default})."`
-	Ordinary float64       `env:"-" default:"0.42" placeholder:"SHARE" help:"The share of their requests that the services use (default: ${default})."`
-	Step     float64       `env:"-" default:"0.75" placeholder:"SHARE" help:"The same, in the step (default: ${default})."`
-	WarmUp   time.Duration `env:"-" default:"30s" placeholder:"TIME" help:"The time before the first phase (default: ${default})."`
-	Phase    time.Duration `env:"-" default:"40s" placeholder:"TIME" help:"The time before the step, in it, and after it (default: ${default})."`
+	Services []string `env:"-" default:"nginx,postgres,jvm" placeholder:"NAME" help:"The services, of those, redis and commits (default: ${default})."`
+	Batch    []string `env:"-" default:"xz,zstd,sort,go-build,ffmpeg,writer,node,python,java,duckdb" placeholder:"KIND" help:"The batch programs, of those and big-sort (default: ${default})."`
+	Seed     uint64   `env:"-" default:"1" placeholder:"N" help:"Draws the mix of those, and the times of requests (default: ${default})."`
+	Requests float64  `env:"-" default:"1" placeholder:"SHARE" help:"Have each task request this share of its usual CPU (default: ${default})."`
+	Heap     string   `env:"-" default:"512Mi" placeholder:"SIZE" help:"About what node, python, java and duckdb each hold (default: ${default})."`
+
+	Cores          uint16        `env:"-" default:"8" placeholder:"N" help:"A node's cores (default: ${default}). It needs one more beside it, and better two."`
+	Memory         string        `env:"-" placeholder:"SIZE" help:"A node's memory (default: 3Gi for each core)."`
+	Data           string        `env:"-" default:"256Mi" placeholder:"SIZE" help:"The size of the table that postgres reads (default: ${default})."`
+	Ordinary       float64       `env:"-" default:"0.45" placeholder:"SHARE" help:"The share of the node's CPU that the services use (default: ${default})."`
+	Rush           float64       `env:"-" default:"0.9" aliases:"step" placeholder:"SHARE" help:"The same, in the rush (default: ${default})."`
+	OrdinaryMemory float64       `env:"-" default:"0.45" placeholder:"SHARE" help:"The share of its memory that they hold (default: ${default})."`
+	RushMemory     float64       `env:"-" default:"0.75" placeholder:"SHARE" help:"The same, from 3 s into the rush (default: ${default})."`
+	WarmUp         time.Duration `env:"-" default:"20s" placeholder:"TIME" help:"The time that an agent gets before the first phase (default: ${default})."`
+	Phase          time.Duration `env:"-" default:"30s" placeholder:"TIME" help:"The time before the rush, and after it (default: ${default})."`
+	RushFor        time.Duration `env:"-" default:"65s" placeholder:"TIME" help:"The time of the rush (default: ${default})."`
 
 	Dir   string `env:"-" default:"/var/tmp" placeholder:"DIR" help:"A folder on a disk, for the run's files (default: ${default})."`
 	Trace string `env:"-" placeholder:"FILE" help:"Write a line of JSON for each second to this file."`
-	JSON  bool   `env:"-" name:"json" help:"Print JSON in place of a table."`
+	JSON  bool   `env:"-" name:"json" help:"Print JSON in place of the tables."`
 }
 
-func (c *benchProgramsCmd) Run(ctx context.Context) error {
-	o := programs.Options{
-		Node: grant.Resources{CPU: grant.MilliCPU(c.Cores) * grant.Core}, Services: c.Services, Batch: c.Batch, Requests: c.Requests, Contenders: c.Contenders, Runs: c.Runs,
-		Ordinary: c.Ordinary, Step: c.Step, WarmUp: c.WarmUp, Phase: c.Phase, Dir: c.Dir, Progress: os.Stderr,
+func (c *benchProgramsCmd) options() (o programs.Options, err error) {
+	o = programs.Options{
+		Node:     grant.Resources{CPU: grant.MilliCPU(c.Cores) * grant.Core, Memory: grant.Bytes(c.Cores) * 3 * grant.GiB},
+		Services: c.Services, Batch: c.Batch, Seed: c.Seed, Requests: c.Requests, Contenders: c.Contenders, Runs: c.Runs,
+		CPU: [...]float64{c.Ordinary, c.Rush}, Memory: [...]float64{c.OrdinaryMemory, c.RushMemory},
+		WarmUp: c.WarmUp, Phase: c.Phase, Rush: c.RushFor, Quick: c.Quick, Dir: c.Dir, Progress: os.Stderr,
 	}
-	var err error
-	if o.Node.Memory, err = grant.ParseBytes(c.Memory); err != nil {
-		return badInput(fmt.Errorf("--memory: %w", err))
+	if c.Quick {
+		o.WarmUp, o.Phase, o.Rush = 10*time.Second, 8*time.Second, 8*time.Second
+	}
+	if c.Memory != "" {
+		if o.Node.Memory, err = grant.ParseBytes(c.Memory); err != nil {
+			return o, fmt.Errorf("--memory: %w", err)
+		}
 	}
 	if o.Data, err = grant.ParseBytes(c.Data); err != nil {
-		return badInput(fmt.Errorf("--data: %w", err))
+		return o, fmt.Errorf("--data: %w", err)
 	}
-	if err := o.Check(); err != nil {
+	if o.Heap, err = grant.ParseBytes(c.Heap); err != nil {
+		return o, fmt.Errorf("--heap: %w", err)
+	}
+	if c.Nodes < 1 || c.Nodes > 1 && c.Trace != "" {
+		return o, errors.New("--nodes must be at least 1, and exactly 1 with --trace")
+	}
+	return o, o.Check()
+}
+
+func (c *benchProgramsCmd) Run(ctx context.Context, parsed *kong.Context) error {
+	o, err := c.options()
+	if err != nil {
 		return badInput(err)
 	}
 	if c.Trace != "" {
@@ -55,7 +83,12 @@ func (c *benchProgramsCmd) Run(ctx context.Context) error {
 		defer trace.Close()
 		o.Trace = trace
 	}
-	results, err := programs.Run(ctx, o)
+	var results []programs.Result
+	if c.Nodes > 1 {
+		results, err = programs.RunOnNodes(ctx, &o, c.Nodes, slices.Concat(parsed.Args, []string{"--nodes=1", "--json"}))
+	} else {
+		results, err = programs.Run(ctx, o)
+	}
 	if c.JSON {
 		return errors.Join(err, json.NewEncoder(os.Stdout).Encode(results))
 	}

@@ -9,9 +9,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
-	"sublet.example/sublet/internal/batch/queue"
 	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/lab/kit/child"
 	"sublet.example/sublet/internal/lab/kit/reserve"
@@ -86,8 +86,12 @@ func (c *cluster) start(ctx context.Context) (err error) {
 }
 
 func (c *cluster) startPart(role pki.Role, args ...string) error {
+	metrics, err := reserve.Address() // Any port would do, but the kernel might pick one that another node has reserved.
+	if err != nil {
+		return err
+	}
 	part, err := child.Start(child.Spec{Program: c.program(), Log: c.log(string(role)), CPUs: c.node.Rest, Args: slices.Concat(args, []string{
-		"--certs", c.certs(role), "--data", filepath.Join(c.home, string(role)), "--metrics", "127.0.0.1:0",
+		"--certs", c.certs(role), "--data", filepath.Join(c.home, string(role)), "--metrics", metrics,
 	})})
 	if err == nil {
 		c.parts = append(c.parts, part)
@@ -97,6 +101,13 @@ func (c *cluster) startPart(role pki.Role, args ...string) error {
 
 func (c *cluster) startAgent(ctx context.Context, broker string) (err error) {
 	flags := []string{"--certs", c.certs(pki.Node), "--brokers", broker, "--state-dir", filepath.Join(c.home, "agent"), "--metrics=", "--shared", c.shared}
+	for _, kind := range c.opts.Batch {
+		for _, name := range tasks[kind].needs { // A task sees /usr unasked, but not such a folder as /opt/conda.
+			if prefix := filepath.Dir(filepath.Dir(c.paths[name])); !strings.HasPrefix(prefix, "/usr") && prefix != "/" {
+				flags = append(flags, "--visible", prefix)
+			}
+		}
+	}
 	for _, s := range c.services {
 		rule := fmt.Sprintf("cgroup=%s.service cpu=%v memory=%d", s.name, s.request.CPU.Cores(), s.request.Memory)
 		if c.targets {
@@ -126,28 +137,21 @@ func (c *cluster) startAgent(ctx context.Context, broker string) (err error) {
 // begin submits twice as much work as the node could do in the run.
 func (c *cluster) begin(ctx context.Context, _ mono.Time) error {
 	o := c.opts
-	enough := 2 * time.Duration(len(c.node.Cores())) * (o.WarmUp + phases*o.Phase + runOut)
-	for n := 0; enough > 0; n++ {
-		if _, err := c.queue.Submit(ctx, c.spec(n)); err != nil {
+	enough := 2 * time.Duration(o.Node.Scale(1-o.CPU[ordinary]).CPU.Cores()*float64(o.WarmUp+o.length()+runOut))
+	for kind := range o.backlog() {
+		if _, err := c.queue.Submit(ctx, c.spec(kind)); err != nil {
 			return c.withLog(string(pki.Scheduler), err)
 		}
-		enough -= c.worth(o.Batch[n%len(o.Batch)])
+		if enough -= c.worth[kind]; enough <= 0 {
+			break
+		}
 	}
 	return nil
 }
 
-func (c *cluster) end() (killed int, err error) {
-	if c.queue != nil {
-		var failure error
-		err = c.queue.List(context.Background(), nil, func(t queue.Task) {
-			if killed += int(t.Kills); t.State == queue.Failed {
-				failure = fmt.Errorf("task %d %s", t.ID, t.Outcome())
-			}
-		})
-		err = cmp.Or(err, failure)
-	}
+func (c *cluster) end() error {
 	for _, part := range slices.Backward(c.parts) {
 		part.Kill()
 	}
-	return killed, errors.Join(err, c.node.Clear(), os.RemoveAll(c.home))
+	return errors.Join(c.node.Clear(), os.RemoveAll(c.home))
 }

@@ -3,8 +3,8 @@ package programs
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,89 +15,118 @@ import (
 )
 
 const (
-	connections = 48
 	// giveUp is how long a request waits for a connection. It then counts at that latency, so that a backlog ends.
 	giveUp = 5 * time.Second
+	// settle is the time that connections get to open before a load begins.
+	settle = time.Second
 )
 
-// drive sends requests at random times for a span from origin, at the rate that is asked for each moment, whether or not
-// earlier ones are answered. It returns their latencies, by the second in which they were due. A wrong answer is an error.
-func (s *service) drive(ctx context.Context, origin mono.Time, span time.Duration, rate func(time.Duration) float64) ([][]time.Duration, error) {
+// connections is enough for a request never to wait for one while a core is free.
+func (s *service) connections() int { return max(48, 4*len(s.rig.node.Cores())) }
+
+// drive sends each request when it is due, whether or not earlier ones are answered, until the arrivals end or stop is
+// closed. A wrong answer is an error.
+func (s *service) drive(ctx context.Context, origin mono.Time, times arrivals, stop <-chan struct{}) ([]request, error) {
 	var mu sync.Mutex
-	latencies := make([][]time.Duration, span/time.Second+1)
+	var done []request
 	due := make(chan time.Duration, 1<<20)
 	senders, ctx := errgroup.WithContext(ctx)
-	for n := range connections {
+	for n := range s.connections() {
 		senders.Go(func() error {
-			request, hangUp, err := s.dial(ctx, s, n)
+			send, hangUp, err := s.dial(ctx, s, n)
 			if err != nil {
 				return err
 			}
 			context.AfterFunc(ctx, hangUp)
+			var own []request
 			for at := range due {
 				if mono.Now().Sub(origin)-at < giveUp {
-					if err := request(); err != nil {
+					if err := send(); err != nil {
 						return err
 					}
+					s.answered.Add(1)
 				}
-				took := mono.Now().Sub(origin) - at
-				mu.Lock()
-				latencies[at/time.Second] = append(latencies[at/time.Second], took)
-				mu.Unlock()
+				own = append(own, request{due: at, took: mono.Now().Sub(origin) - at})
 			}
+			mu.Lock()
+			defer mu.Unlock()
+			done = append(done, own...)
 			return nil
 		})
 	}
-	go pace(ctx, due, origin, span, rate)
+	go pace(ctx, due, origin, times, stop)
 	if err := senders.Wait(); err != nil {
 		return nil, fmt.Errorf("%s: %w", s.name, err)
 	}
-	return latencies, nil
+	return done, nil
 }
 
 // pace has the kernel wake this very thread for each request. Go's timers are too coarse.
-func pace(ctx context.Context, due chan<- time.Duration, origin mono.Time, span time.Duration, rate func(time.Duration) float64) {
+func pace(ctx context.Context, due chan<- time.Duration, origin mono.Time, times arrivals, stop <-chan struct{}) {
 	defer close(due)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	for at := time.Duration(0); at < span && ctx.Err() == nil; at += time.Duration(rand.ExpFloat64() / rate(at) * float64(time.Second)) {
+	for at := range times {
 		for ts := unix.NsecToTimespec(int64(origin.Add(at))); mono.Now() < origin.Add(at); {
 			_ = unix.ClockNanosleep(unix.CLOCK_BOOTTIME, unix.TIMER_ABSTIME, &ts, nil) // Only a signal fails it.
 		}
-		due <- at
+		select {
+		case <-ctx.Done():
+			return
+		case <-stop:
+			return
+		default:
+			due <- at
+		}
 	}
 }
 
-// settle is the time that connections get to open before a load begins.
-const settle = 500 * time.Millisecond
+// newRegulator starts from a guess at a request's cost.
+func (s *service) newRegulator() *regulator {
+	const guess = 10 * time.Millisecond
+	g := &regulator{read: func() (time.Duration, int64) {
+		cpu, _ := s.meter.CPU() // The watcher reports a meter that fails.
+		return cpu, s.answered.Load()
+	}}
+	for level, share := range s.rig.opts.CPU {
+		g.cores[level] = share * s.request.CPU.Cores()
+		g.rates[level] = g.cores[level] / guess.Seconds()
+	}
+	return g
+}
 
-// calibrate finds the rate at which the service uses its share of its request in a phase. All services do it together.
-func (s *service) calibrate(ctx context.Context, phase int) error {
-	const trials, span, firstRate = 4, 2 * time.Second, 500
+// regulated returns the arrivals that hold the service at the level that is asked for each moment.
+func (s *service) regulated(from, to time.Duration, levelAt func(time.Duration) int) arrivals {
+	return poisson(s.random, from, to, func(at time.Duration) float64 {
+		if cpu := s.rig.opts.CPU; s.rate != 0 {
+			return s.rate * cpu[levelAt(at)] / cpu[ordinary]
+		}
+		return s.regulator.rate(at, levelAt(at))
+	})
+}
+
+// calibrate finds a first rate for each level, and gives a JVM the time to compile. All services do it together.
+func (s *service) calibrate(ctx context.Context) error {
+	const each = 4 * time.Second
+	_, err := s.drive(ctx, mono.Now().Add(settle), s.regulated(0, 2*each, func(at time.Duration) int { return int(at / each) }), nil)
+	return err
+}
+
+// remember keeps the times of the requests that the service got alone.
+func (s *service) remember(requests []request) {
+	s.script = s.script[:0]
+	for _, r := range requests {
+		if s.rig.opts.counts(r.due) {
+			s.script = append(s.script, r.due)
+		}
+	}
+	slices.Sort(s.script)
+}
+
+// replayed returns those same times, between a warm-up and a run-out at their ordinary rate.
+func (s *service) replayed(from, to time.Duration) arrivals {
 	o := s.rig.opts
-	if s.rate != 0 {
-		s.rates[phase] = s.rate * o.level(phase) / o.Ordinary
-		return nil
-	}
-	rate := max(firstRate, s.rates[before])
-	for range trials {
-		origin := mono.Now().Add(settle)
-		began := make(chan time.Duration)
-		time.AfterFunc(settle, func() {
-			cpu, _ := s.meter.CPU() // The next reading fails too.
-			began <- cpu
-		})
-		_, err := s.drive(ctx, origin, span, func(time.Duration) float64 { return rate })
-		from := <-began
-		if err != nil {
-			return err
-		}
-		to, err := s.meter.CPU()
-		if err != nil {
-			return err
-		}
-		rate *= o.level(phase) * s.request.CPU.Cores() * float64(span) / float64(max(to-from, time.Millisecond))
-	}
-	s.rates[phase] = rate
-	return nil
+	beforeRush, _ := slices.BinarySearch(s.script, o.Phase)
+	rate := func(time.Duration) float64 { return float64(max(1, beforeRush)) / o.Phase.Seconds() }
+	return chain(poisson(s.random, from, 0, rate), slices.Values(s.script), poisson(s.random, o.length(), to, rate))
 }

@@ -1,28 +1,34 @@
 package programs
 
-import (
-	"fmt"
-	"io"
-
-	"sublet.example/sublet/internal/ops/terminal"
-)
-
-// Missed says where the CPU went that the services left and no task used. In a trace it is in cores, and in a result it is a
-// share of the run's idle CPU.
+// Missed says where the CPU went that the services left and that batch did not keep. It is in core-seconds, but in a [Result]
+// it is in shares of the run's idle CPU.
 type Missed struct {
-	Overhead float64 `json:"overhead"` // The agent and the keeper used it, or the host took it.
-	Sweeps   float64 `json:"sweeps"`   // It made pages huge.
-	// Batch was throttled: by a limit that keeps a margin for the services, or by its grant.
-	Margin float64 `json:"margin"`
-	Grant  float64 `json:"grant"`
-	// Batch had too few threads running: containers were paused, the offer had room that no task was in, or the rest.
-	Paused   float64 `json:"paused"`
-	Unfilled float64 `json:"unfilled"`
-	Threads  float64 `json:"threads"`
+	// Something used it.
+	Killed     float64 `json:"killed"`     // Containers that were killed.
+	Unfinished float64 `json:"unfinished"` // Containers that outlasted the run-out.
+	Sweeps     float64 `json:"sweeps"`     // Making pages huge.
+	Upkeep     float64 `json:"upkeep"`     // The rest of batch's cgroups: starts, and freeing victims' memory.
+	Agent      float64 `json:"agent"`      // The agent, the keeper and the containers' gateways.
+	Outside    float64 `json:"outside"`    // The host, the kernel's own threads, and other processes.
+
+	// It was left idle while a quota held batch back.
+	Throttled float64 `json:"throttled"`
+	// It was left idle with fewer runnable batch threads than cores. What would have had more there:
+	Paused   float64 `json:"paused"`   // containers that were not paused,
+	Unfilled float64 `json:"unfilled"` // tasks in the room that the grant had,
+	Offer    float64 `json:"offer"`    // a grant of all the node's cores,
+	Asleep   float64 `json:"asleep"`   // or tasks that used their requests.
+	// It was left idle while batch threads waited for other cores.
+	Queued float64 `json:"queued"`
 }
 
+var causeNames = []any{"KILLED", "UNFIN", "SWEEPS", "UPKEEP", "AGENT", "OUTSIDE", "THROTTLED", "PAUSED", "UNFILLED", "OFFER", "ASLEEP", "QUEUED"}
+
+// causes is in the order of causeNames.
 func (m *Missed) causes() []*float64 {
-	return []*float64{&m.Overhead, &m.Sweeps, &m.Margin, &m.Grant, &m.Paused, &m.Unfilled, &m.Threads}
+	return []*float64{
+		&m.Killed, &m.Unfinished, &m.Sweeps, &m.Upkeep, &m.Agent, &m.Outside, &m.Throttled, &m.Paused, &m.Unfilled, &m.Offer, &m.Asleep, &m.Queued,
+	}
 }
 
 func (m *Missed) add(other Missed, weight float64) {
@@ -31,57 +37,49 @@ func (m *Missed) add(other Missed, weight float64) {
 	}
 }
 
-// moment is the node over a tenth of a second, in cores.
-type moment struct {
-	capacity, services, batch float64
-	overhead, sweeps          float64
-	throttled                 bool
-	quota                     float64
-	lent                      lent
+func (m *Missed) sum() (sum float64) {
+	for _, cause := range m.causes() {
+		sum += *cause
+	}
+	return sum
 }
 
-// lent is what an agent last said of its node. Without an agent it is zero.
+// moment is the node over a tenth of a second, in cores.
+type moment struct {
+	capacity, services, batch, agent float64
+	quota                            float64 // Zero if there is none.
+	throttled                        float64 // The cores on which a quota held a batch thread back.
+	runnable                         float64 // Batch's threads, at the end of it.
+	lent                             lent
+}
+
+// lent is what an agent last said of its node, in cores.
 type lent struct {
+	Known     bool    `json:"-"`
 	Target    float64 `json:"target"`
 	Allocated float64 `json:"allocated"`
 	Paused    float64 `json:"paused"` // The requests of the containers that are.
 }
 
-// missed blames a throttle for all that was left idle. Without one, each thread that is lacking would have had one core's gaps.
-func (m *moment) missed() Missed {
-	idle := m.capacity - m.services
-	out := Missed{Overhead: m.overhead, Sweeps: m.sweeps}
-	left, gaps := idle-m.batch-m.overhead, idle/m.capacity
-	const rounding = 0.01
-	switch {
-	case m.throttled && m.quota < max(m.lent.Target, m.lent.Allocated)-rounding:
-		out.Margin = left
-	case m.throttled:
-		out.Grant = left
-	default:
-		out.Paused = max(0, min(left, m.lent.Paused*gaps))
-		out.Unfilled = max(0, min(left-out.Paused, (m.lent.Target-m.lent.Allocated)*gaps))
-		out.Threads = left - out.Paused - out.Unfilled
+// unused says why nothing in the node used the rest of its cores. One more thread at idle priority would have had one core's gaps.
+func (m *moment) unused() (out Missed) {
+	const binding = 0.9
+	left, gaps := max(0, m.capacity-m.services-m.batch-m.agent), 1-m.services/m.capacity
+	take := func(from *float64, cores float64) float64 {
+		part := max(0, min(*from, cores*gaps))
+		*from -= part
+		return part
 	}
+	if m.throttled > 0 && m.quota > 0 && m.batch >= binding*m.quota {
+		return Missed{Throttled: left}
+	}
+	out.Throttled = take(&left, m.throttled)
+	lacking := take(&left, m.capacity-m.runnable)
+	if m.lent.Known {
+		out.Paused = take(&lacking, m.lent.Paused)
+		out.Unfilled = take(&lacking, m.lent.Target-m.lent.Allocated)
+		out.Offer = take(&lacking, m.capacity-max(m.lent.Target, m.lent.Allocated))
+	}
+	out.Asleep, out.Queued = lacking, left
 	return out
-}
-
-// printMissed writes a table with a row for each run that had batch. Each cell is for the ordinary load, then for the step.
-func printMissed(w io.Writer, results []Result) error {
-	table := terminal.NewTable("MISSED BY", "OVERHEAD", "SWEEPS", "MARGIN", "GRANT", "PAUSED", "UNFILLED", "THREADS", "SLOWER")
-	for _, r := range results {
-		if r.Contender.way == alone {
-			continue
-		}
-		row := []any{r.Contender}
-		for i, ordinary := range r.Ordinary.Missed.causes() {
-			row = append(row, fmt.Sprintf("%.3f/%.3f", *ordinary, *r.Step.Missed.causes()[i]))
-		}
-		var slower float64
-		for _, share := range r.Slower {
-			slower += share
-		}
-		table.Row(append(row, fmt.Sprintf("%.3f", slower))...)
-	}
-	return table.Print(w)
 }

@@ -1,15 +1,11 @@
 // Package programs measures lending beside real programs. One node of this machine runs real services under an
-// open-loop load that steps up and down again. Each contender in turn runs a backlog of real batch programs beside them.
-//
-// Harvest is the batch work that finished, valued at its CPU time on the empty node, over the CPU that the services left.
+// open-loop load, with a rush in which they also take memory back. They run alone first, which fixes the time of every
+// request. Then each contender runs a backlog of real batch programs beside the very same requests.
 package programs
 
 import (
-	"errors"
-	"fmt"
 	"io"
-	"strconv"
-	"strings"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -18,106 +14,50 @@ import (
 // Options says what to run.
 type Options struct {
 	Node       grant.Resources
-	Services   []string // They share the node's requests equally.
-	Batch      []string // The kinds of task, which take turns in the backlog.
-	Requests   float64  // Scales their requests for CPU.
+	Services   []string    // They share the node's requests equally.
+	Batch      []string    // The kinds of task in the backlog.
+	Seed       uint64      // Draws the mix of those kinds, their order, and the times of the services' requests.
+	Requests   float64     // Scales the tasks' requests for CPU.
+	Heap       grant.Bytes // What node, python, java and duckdb each hold.
 	Contenders []Contender
 	Runs       int
-	// Ordinary and Step are the shares of their requests that the services use. The load is ordinary for the warm-up and
-	// a phase, steps up for a phase, and is ordinary for one more.
-	Ordinary, Step float64
-	WarmUp, Phase  time.Duration
-	Data           grant.Bytes // The size of PostgreSQL's table.
-	Dir            string      // Where the run's files go. It must be on a disk.
-	Trace          io.Writer   // If set, it gets a line of JSON for each second.
-	Progress       io.Writer
+
+	// CPU and Memory are the shares of their requests that the services use, at each level of load.
+	CPU, Memory [levels]float64
+	// The load is ordinary for the warm-up and for one Phase, then there is the Rush, and one more Phase.
+	WarmUp, Phase, Rush time.Duration
+	// Quick values the kinds of task side by side, and not one at a time. Only Result.Finished suffers from that.
+	Quick bool
+
+	Data     grant.Bytes // The size of PostgreSQL's table.
+	Dir      string      // Where the run's files go. It must be on a disk.
+	Trace    io.Writer   // If set, it gets a line of JSON for each second.
+	Progress io.Writer
 }
 
-// way is how a contender runs batch.
-type way string
-
+// The levels of load.
 const (
-	alone       way = "alone"
-	plainIdle   way = "cpu.idle"
-	koordinator way = "koordinator"
-	sublet      way = "sublet"
+	ordinary = iota
+	rush
+	levels
 )
 
-// Contender is one way to run batch: alone (no batch), cpu.idle, koordinator or sublet.
-//
-// "sublet+targets" tells the agent each service's latency target, and "sublet+probe" also gives it a probe for nginx.
-// "sublet:DIR" runs the programs in that folder.
-// "cpu.idle:tasks=4:quota=0.9" runs so many tasks at a time, under a quota of
-// that share of what each phase leaves idle; no real system knows that in advance, so it shows what a fixed setting can reach.
-type Contender struct {
-	text           string
-	way            way
-	programs       string
-	targets, probe bool
-	tasks          int
-	quota          float64
+// length is the time that counts. All times in a run are since its start, so those of the warm-up are negative.
+func (o *Options) length() time.Duration { return 2*o.Phase + o.Rush }
+
+func (o *Options) counts(t time.Duration) bool { return t >= 0 && t < o.length() }
+
+func (o *Options) levelAt(t time.Duration) int {
+	if t >= o.Phase && t < o.Phase+o.Rush {
+		return rush
+	}
+	return ordinary
 }
 
-func (c Contender) String() string { return c.text }
-
-// MarshalText implements [encoding.TextMarshaler].
-func (c Contender) MarshalText() ([]byte, error) { return []byte(c.text), nil }
-
-// UnmarshalText implements [encoding.TextUnmarshaler].
-func (c *Contender) UnmarshalText(text []byte) error {
-	name, rest, hasRest := strings.Cut(string(text), ":")
-	*c = Contender{text: string(text), way: way(name)}
-	switch {
-	case c.way == sublet, c.way == sublet+"+targets", c.way == sublet+"+probe":
-		c.way, c.programs, c.targets, c.probe = sublet, rest, c.way != sublet, c.way == sublet+"+probe"
-	case c.way == plainIdle && hasRest:
-		for setting := range strings.SplitSeq(rest, ":") {
-			if err := c.set(setting); err != nil {
-				return fmt.Errorf("%q in %q: %w", setting, text, err)
-			}
-		}
-	case hasRest || c.way != alone && c.way != plainIdle && c.way != koordinator:
-		return fmt.Errorf("%q is not alone, cpu.idle[:tasks=N][:quota=SHARE], koordinator or sublet[+targets|+probe][:DIR]", text)
+// lineUp returns the contenders of one run. The services alone always come first.
+func (o *Options) lineUp() []Contender {
+	if len(o.Contenders) > 0 && o.Contenders[0].way == alone {
+		return o.Contenders
 	}
-	return nil
-}
-
-func (c *Contender) set(setting string) (err error) {
-	switch key, value, _ := strings.Cut(setting, "="); key {
-	case "tasks":
-		if c.tasks, err = strconv.Atoi(value); err != nil || c.tasks < 1 || c.tasks > 1000 {
-			return errors.New("it must be a whole number from 1 to 1000")
-		}
-	case "quota":
-		if c.quota, err = strconv.ParseFloat(value, 64); err != nil || !(c.quota > 0 && c.quota <= 100) {
-			return errors.New("it must be a share of the idle CPU, such as 0.9")
-		}
-	default:
-		return errors.New("the keys are tasks and quota")
-	}
-	return nil
-}
-
-// The phases of a run that count.
-const (
-	before = iota
-	step
-	after
-	phases
-)
-
-// phaseAt returns the phase at a time since the warm-up began, and whether it counts.
-func (o *Options) phaseAt(t time.Duration) (phase int, counts bool) {
-	if t < o.WarmUp || t >= o.WarmUp+phases*o.Phase {
-		return before, false
-	}
-	return int((t - o.WarmUp) / o.Phase), true
-}
-
-// level returns the share of their requests that the services use in a phase.
-func (o *Options) level(phase int) float64 {
-	if phase == step {
-		return o.Step
-	}
-	return o.Ordinary
+	return slices.Concat([]Contender{{text: string(alone), way: alone}}, o.Contenders)
 }

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -16,58 +16,83 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// plain runs the backlog in a cgroup with cpu.idle, a task for each core at a time, or as many as the node's memory holds.
+// plain runs the backlog in a cgroup with cpu.idle, a task for each core at a time, or as many as fit in the memory that
+// the services ordinarily leave.
 type plain struct {
 	*rig
 	Contender
-	next, failed atomic.Int64
-	ended        atomic.Bool
-	workers      sync.WaitGroup
+	workers sync.WaitGroup
+
+	mu      sync.Mutex
+	next    func() (kind string, more bool)
+	stop    func()
+	started int
+	err     error
+}
+
+func newPlain(r *rig, c Contender) *plain {
+	p := &plain{rig: r, Contender: c}
+	p.next, p.stop = iter.Pull(r.opts.backlog())
+	return p
 }
 
 func (p *plain) begin(ctx context.Context, origin mono.Time) error {
 	group, o := p.batchGroup(), p.opts
-	dying := p.node.Parent.Child(p.node.Scope.Name + "-dying") // The observer reads batch only if both are there.
-	if err := cmp.Or(group.Make(), dying.Make(), group.Delegate(), os.WriteFile(filepath.Join(group.Dirs[cgroup.CPU], "cpu.idle"), []byte("1"), 0)); err != nil {
+	if err := errors.Join(group.Make(), group.Delegate(), os.WriteFile(filepath.Join(group.Dirs[cgroup.CPU], "cpu.idle"), []byte("1"), 0)); err != nil {
 		return err
 	}
 	var largest grant.Bytes
 	for _, kind := range o.Batch {
-		largest = max(largest, tasks[kind].request.Memory)
+		largest = max(largest, o.request(kind).Memory)
 	}
-	for n := range cmp.Or(p.tasks, min(len(p.node.Cores()), int(o.Node.Memory/largest))) {
-		name := filepath.Join(p.node.Scope.Name, strconv.Itoa(n))
-		if err := p.node.Parent.Child(name).Make(); err != nil {
+	fit := int(o.Node.Scale(1-o.Memory[ordinary]).Memory / largest)
+	for range cmp.Or(p.tasks, max(1, min(len(p.node.Cores()), fit))) {
+		p.workers.Go(p.work)
+	}
+	if p.quota == 0 {
+		return nil
+	}
+	for _, at := range []time.Duration{-o.WarmUp, o.Phase, o.Phase + o.Rush} {
+		if err := sleepUntil(ctx, origin.Add(at)); err != nil {
 			return err
 		}
-		p.workers.Go(func() {
-			for !p.ended.Load() {
-				if p.runTask(name, int(p.next.Add(1))) != nil {
-					p.failed.Add(1)
-				}
-			}
-		})
-	}
-	for phase := 0; p.quota != 0 && phase < phases; phase++ {
-		if err := group.SetQuota(cgroup.QuotaFor(o.Node.Scale(p.quota * (1 - o.level(phase))).CPU)); err != nil {
+		if err := group.SetQuota(cgroup.QuotaFor(o.Node.Scale(p.quota * (1 - o.CPU[o.levelAt(at)])).CPU)); err != nil {
 			return err
-		}
-		select {
-		case <-time.After(origin.Add(o.WarmUp + time.Duration(phase+1)*o.Phase).Sub(mono.Now())):
-		case <-ctx.Done():
 		}
 	}
 	return nil
 }
 
-func (p *plain) end() (int, error) {
-	killed := int(p.failed.Load())
-	p.ended.Store(true)
+// work runs one task after another, each in a cgroup of its own, which is named as a container's is.
+func (p *plain) work() {
+	for {
+		p.mu.Lock()
+		kind, more := p.next()
+		p.started++
+		id := strconv.Itoa(p.started)
+		group := p.batchGroup().Child(containerPrefix + id)
+		if more && p.err == nil {
+			p.err = group.Make()
+		}
+		more = more && p.err == nil
+		p.mu.Unlock()
+		if !more {
+			return
+		}
+		_ = p.runTask(group, id, kind) // The journal has its end.
+		_ = group.Remove()             // Or else end does.
+	}
+}
+
+func (p *plain) end() error {
+	p.mu.Lock()
+	p.stop()
+	p.mu.Unlock()
 	err := p.node.Clear()
 	p.workers.Wait()
 	left, globErr := filepath.Glob(filepath.Join(p.shared, "tmp.*"))
 	for _, dir := range left {
 		err = errors.Join(err, os.RemoveAll(dir))
 	}
-	return killed, errors.Join(err, globErr)
+	return errors.Join(p.err, err, globErr)
 }

@@ -2,130 +2,175 @@ package programs
 
 import (
 	"fmt"
-	"io"
 	"slices"
 	"time"
-
-	"sublet.example/sublet/internal/ops/terminal"
 )
 
-// Result is one run of one contender.
+// mostStolen is the share of a node that the host may take on average, before a run is void: 0.15 core from 8.
+const mostStolen = 0.15 / 8
+
+// Result is one run of one contender. Pairs are for the ordinary load, and then for the rush.
 type Result struct {
+	Run       int       `json:"run"` // Only results of one run are compared with each other.
 	Contender Contender `json:"contender"`
-	Harvest   float64   `json:"harvest"`
-	// The idle CPU that was not harvested, as shares of it. Unused was left idle. Wasted ran tasks that were killed, or
-	// that ran slower than on the empty node.
-	Unused float64 `json:"unused"`
-	Wasted float64 `json:"wasted"`
-	// Slower is the part of Wasted that finished tasks of each kind used beyond their worth.
-	Slower map[string]float64 `json:"slower"`
+	Void      string    `json:"void,omitempty"` // Why it does not count.
 
-	Finished int      `json:"finished"`
-	Killed   int      `json:"killed"`
-	Ordinary Cores    `json:"ordinary"`
-	Step     Cores    `json:"step"`
-	Services []Answer `json:"services"`
-	// Stolen is the most cores that the host or other work took from the node in one second.
-	Stolen float64 `json:"stolen"`
+	// Kept is the CPU of the containers that finished, over the CPU that the services left.
+	Kept float64 `json:"kept"`
+	// Finished values those containers at their CPU time on the empty node, over the CPU that the services leave when alone.
+	Finished float64 `json:"finished"`
+	// The same two over those of the run's plain cpu.idle cgroup. They are zero if it had none.
+	KeptOverPlain     float64 `json:"kept_over_plain"`
+	FinishedOverPlain float64 `json:"finished_over_plain"`
 
-	seconds  []second
-	finished []finish
-}
+	Load     [levels]float64 `json:"load"`    // The share of the node that the services used.
+	Idle     [levels]float64 `json:"idle"`    // The core-seconds that they left.
+	KeptOf   [levels]float64 `json:"kept_of"` // Kept, of that level's idle CPU.
+	Missed   [levels]Missed  `json:"missed"`  // With Kept, they add up to one.
+	Services []Answer        `json:"services"`
+	Stolen   float64         `json:"stolen"` // The mean cores that the host took.
 
-// Cores is the mean use of the node at one level of load.
-type Cores struct {
-	Services float64 `json:"services"`
-	Batch    float64 `json:"batch"`
-	Missed   Missed  `json:"missed"`
+	Starts   map[string]int `json:"starts"` // By kind, as is the next.
+	Finishes map[string]int `json:"finishes"`
+	Kills    []Kill         `json:"kills"`
 }
 
 // Answer is how one service did. Latency counts from when a request was due to be sent.
 type Answer struct {
-	Name        string  `json:"name"`
-	OrdinaryP99 float64 `json:"ordinary_p99_ms"`
-	StepP99     float64 `json:"step_p99_ms"`
-	Spell       int     `json:"spell_s"` // The longest run of seconds whose p99 was over the target.
+	Name      string          `json:"name"`
+	Target    float64         `json:"target_ms"`
+	Requests  [levels]int     `json:"requests"`
+	P99       [levels]float64 `json:"p99_ms"`
+	OverAlone [levels]float64 `json:"p99_over_alone"`
+	// Breach is the longest run of seconds whose p99 was over the target.
+	Breach int `json:"breach_s"`
+	// MemoryLate is the longest that it waited for memory in the rush.
+	MemoryLate float64 `json:"memory_late_s"`
+
+	bySecond []float64 // Each one's p99.
 }
 
-// second is what the node did in one second, in cores.
+// second is what the node did in one second, in core-seconds.
 type second struct {
 	Contender Contender `json:"contender"`
 	At        int       `json:"at"`
+	Capacity  float64   `json:"capacity"`
 	Services  float64   `json:"services"`
 	Batch     float64   `json:"batch"`
 	Stolen    float64   `json:"stolen"`
 	Quota     float64   `json:"quota"`
+	Runnable  float64   `json:"runnable"`
 	Tasks     int       `json:"tasks"`
 	Lent      lent      `json:"lent"`
-	Missed    Missed    `json:"missed"`
-	Kills     []string  `json:"kills,omitempty"` // The reason for each.
-	Pressure  []float64 `json:"pressure"`        // For each service, as the next is.
-	P99       []float64 `json:"p99_ms"`
+	Missed    Missed    `json:"missed"` // Without what only the containers' fates will tell.
+	P99       []float64 `json:"p99_ms"` // For each service.
 }
 
-// finish is one task that ran to its end. Its times are since the warm-up began.
-type finish struct {
-	from, to time.Duration
-	cpu      time.Duration
-	kind     string
-}
+// request is one that a service answered.
+type request struct{ due, took time.Duration }
 
-// shareWithin spreads a task evenly over its life, so that the edges of a run neither gain nor lose a whole task.
-func (f finish) shareWithin(from, to time.Duration) float64 {
-	return float64(max(0, min(f.to, to)-max(f.from, from))) / float64(max(1, f.to-f.from))
-}
-
-// account fills in what the seconds and the finished tasks show.
-func (r *Result) account(o *Options, worthOf func(kind string) time.Duration) {
-	var idle, used, worth float64
-	var missed [phases]Missed
-	for _, s := range r.seconds {
-		phase, counts := o.phaseAt(time.Duration(s.At) * time.Second)
-		if !counts {
-			continue
-		}
-		level, span := &r.Ordinary, 2*o.Phase.Seconds()
-		if phase == step {
-			level, span = &r.Step, o.Phase.Seconds()
-		}
-		level.Services, level.Batch = level.Services+s.Services/span, level.Batch+s.Batch/span
-		missed[phase].add(s.Missed, 1)
-		idle, used, r.Stolen = idle+o.Node.CPU.Cores()-s.Services, used+s.Batch, max(r.Stolen, s.Stolen)
-	}
-	r.Slower = map[string]float64{}
-	for _, f := range r.finished {
-		if part := f.shareWithin(o.WarmUp, o.WarmUp+phases*o.Phase); part > 0 {
-			worth += part * worthOf(f.kind).Seconds()
-			r.Slower[f.kind] += part * (f.cpu - worthOf(f.kind)).Seconds() / idle
-			r.Finished++
+// account fills in what the seconds and the containers' lives show. first is the run's result for the services alone,
+// which may be r itself.
+func (r *Result) account(o *Options, seconds []second, all lives, worth map[string]time.Duration, first *Result) {
+	var capacity, batch, kept [levels]float64
+	var missed [levels]Missed
+	for _, s := range seconds {
+		if at := time.Duration(s.At) * time.Second; o.counts(at) {
+			level := o.levelAt(at)
+			capacity[level] += s.Capacity
+			batch[level] += s.Batch
+			r.Idle[level] += s.Capacity - s.Services
+			r.Stolen += s.Stolen / o.length().Seconds()
+			missed[level].add(s.Missed, 1)
 		}
 	}
-	r.Ordinary.Missed.add(missed[before], 1/idle)
-	r.Ordinary.Missed.add(missed[after], 1/idle)
-	r.Step.Missed.add(missed[step], 1/idle)
-	r.Harvest, r.Unused, r.Wasted = worth/idle, 1-used/idle, (used-worth)/idle
+	list := all.counted(o)
+	r.Starts, r.Finishes, r.Kills = map[string]int{}, map[string]int{}, kills(o, list)
+	for _, l := range list {
+		for level, cpu := range l.within {
+			switch l.fate {
+			case killed:
+				missed[level].Killed += cpu
+			case unfinished:
+				missed[level].Unfinished += cpu
+			case finished:
+				kept[level] += cpu
+				r.Finished += worth[l.kind].Seconds() * cpu / max(l.cpu, 1e-3) / (first.Idle[ordinary] + first.Idle[rush])
+			}
+		}
+		if r.Starts[l.kind]++; l.fate == finished {
+			r.Finishes[l.kind]++
+		}
+	}
+	idle := r.Idle[ordinary] + r.Idle[rush]
+	for level := range levels {
+		m := &missed[level]
+		m.Upkeep = batch[level] - kept[level] - m.Killed - m.Unfinished - m.Sweeps
+		r.Missed[level].add(*m, 1/idle)
+		r.Kept += kept[level] / idle
+		r.KeptOf[level], r.Load[level] = kept[level]/r.Idle[level], 1-r.Idle[level]/capacity[level]
+	}
+	r.judge(o, first)
 }
 
-// answer judges one service by its latencies, which are listed by the second in which they were due.
-func answer(o *Options, name string, target time.Duration, latencies [][]time.Duration) Answer {
-	a := Answer{Name: name}
-	var ordinary, stepped []time.Duration
-	spell := 0
-	for at, list := range latencies {
-		switch phase, counts := o.phaseAt(time.Duration(at) * time.Second); {
-		case !counts:
-			continue
-		case phase == step:
-			stepped = append(stepped, list...)
-		default:
-			ordinary = append(ordinary, list...)
+// judge compares the services with themselves alone, and says whether the run is void.
+func (r *Result) judge(o *Options, first *Result) {
+	for i, alone := range first.Services {
+		for level, p99 := range alone.P99 {
+			r.Services[i].OverAlone[level] = r.Services[i].P99[level] / max(p99, 1e-3)
+			if p99 > alone.Target {
+				r.Void = fmt.Sprintf("%s missed its target alone, with %.0f ms", alone.Name, p99)
+			}
 		}
-		if spell++; p99(list) <= milliseconds(target) {
-			spell = 0
-		}
-		a.Spell = max(a.Spell, spell)
 	}
-	a.OrdinaryP99, a.StepP99 = p99(ordinary), p99(stepped)
+	if r.Stolen > mostStolen*o.Node.CPU.Cores() {
+		r.Void = fmt.Sprintf("the host took %.2f of %v cores", r.Stolen, o.Node.CPU.Cores())
+	}
+}
+
+// compareWithPlain fills in the ratios of one run's results.
+func compareWithPlain(run []Result) {
+	plain := slices.IndexFunc(run, func(r Result) bool { return r.Contender.text == string(plainIdle) && r.Kept > 0 })
+	for i := 0; plain >= 0 && i < len(run); i++ {
+		run[i].KeptOverPlain, run[i].FinishedOverPlain = run[i].Kept/run[plain].Kept, run[i].Finished/run[plain].Finished
+	}
+}
+
+// needless returns how many containers were killed while no service needed their memory, and how many were started.
+func (r *Result) needless() (kills, starts int) {
+	for _, k := range r.Kills {
+		if k.Needless {
+			kills++
+		}
+	}
+	for _, n := range r.Starts {
+		starts += n
+	}
+	return kills, starts
+}
+
+// answer judges one service by its requests.
+func answer(o *Options, name string, target time.Duration, requests []request) Answer {
+	a := Answer{Name: name, Target: milliseconds(target)}
+	var byLevel [levels][]time.Duration
+	bySecond := make([][]time.Duration, o.length()/time.Second)
+	for _, r := range requests {
+		if o.counts(r.due) {
+			level, at := o.levelAt(r.due), r.due/time.Second
+			byLevel[level], bySecond[at] = append(byLevel[level], r.took), append(bySecond[at], r.took)
+		}
+	}
+	for level, list := range byLevel {
+		a.Requests[level], a.P99[level] = len(list), p99(list)
+	}
+	slow := 0
+	for at, list := range bySecond {
+		a.bySecond = append(a.bySecond, p99(list))
+		if slow++; a.bySecond[at] <= a.Target {
+			slow = 0
+		}
+		a.Breach = max(a.Breach, slow)
+	}
 	return a
 }
 
@@ -139,31 +184,3 @@ func p99(list []time.Duration) float64 {
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
-
-// Print writes two tables with a row for each run: what it got, and what it missed.
-func Print(w io.Writer, results []Result) error {
-	if len(results) == 0 {
-		return nil
-	}
-	headings := []any{"CONTENDER", "HARVEST", "UNUSED", "WASTED", "DONE", "KILLED", "SERVICES", "BATCH"}
-	for _, a := range results[0].Services {
-		headings = append(headings, a.Name+" P99", "SPELL")
-	}
-	table := terminal.NewTable(append(headings, "STOLEN")...)
-	two := func(x float64) string { return fmt.Sprintf("%.2f", x) }
-	for _, r := range results {
-		row := []any{
-			r.Contender, two(r.Harvest), two(r.Unused), two(r.Wasted), r.Finished, r.Killed,
-			two(r.Ordinary.Services) + "/" + two(r.Step.Services), two(r.Ordinary.Batch) + "/" + two(r.Step.Batch),
-		}
-		for _, a := range r.Services {
-			row = append(row, two(a.OrdinaryP99)+"/"+two(a.StepP99), a.Spell)
-		}
-		table.Row(append(row, two(r.Stolen))...)
-	}
-	if err := table.Print(w); err != nil {
-		return err
-	}
-	fmt.Fprintln(w)
-	return printMissed(w, results)
-}

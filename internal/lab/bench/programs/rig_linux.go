@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,7 +37,7 @@ type rig struct {
 	shared   string            // Batch can write here.
 	paths    map[string]string // Of the programs.
 	services []*service
-	valued   map[string][]time.Duration // The CPU times of each kind of task, on the empty node.
+	worth    map[string]time.Duration // The CPU time of each kind of task, on the empty node.
 }
 
 // Check says why the options can't be run.
@@ -48,12 +50,16 @@ func (o *Options) Check() error {
 		return errors.New("it needs a service, a kind of batch, a contender and a run")
 	case len(slices.Compact(slices.Sorted(slices.Values(o.Services)))) < len(o.Services):
 		return errors.New("--services: each may be named once")
-	case !(o.Ordinary > 0 && o.Ordinary < 1 && o.Step > 0 && o.Step < 1):
-		return errors.New("--ordinary and --step must be over 0 and under 1")
+	case !(min(o.CPU[ordinary], o.CPU[rush]) >= 0.01 && max(o.CPU[ordinary], o.CPU[rush]) < 1):
+		return errors.New("--ordinary and --rush must be from 0.01 to under 1")
+	case !(o.Memory[ordinary] >= 0 && o.Memory[ordinary] <= o.Memory[rush] && o.Memory[rush] <= 0.95):
+		return errors.New("--ordinary-memory must be from 0 to --rush-memory, and that at most 0.95")
 	case !(o.Requests >= 0.1 && o.Requests <= 1):
 		return errors.New("--requests must be from 0.1 to 1")
-	case o.Phase < time.Second || o.WarmUp < 0 || o.Phase%time.Second != 0 || o.WarmUp%time.Second != 0:
-		return errors.New("--phase and --warm-up must be whole seconds")
+	case o.Phase < time.Second || o.Rush < memoryRamp || o.WarmUp < 0 || o.Phase%time.Second+o.Rush%time.Second+o.WarmUp%time.Second != 0:
+		return fmt.Errorf("--warm-up, --phase and --rush-for must be whole seconds, and the rush must last at least %v", memoryRamp)
+	case o.Heap < 64*grant.MiB:
+		return errors.New("--heap must be at least 64Mi")
 	case o.Data < grant.MiB:
 		return errors.New("--data must be at least 1Mi")
 	}
@@ -61,7 +67,7 @@ func (o *Options) Check() error {
 }
 
 func (o *Options) findPrograms() (map[string]string, error) {
-	needs := []string{"setpriv", "choom"}
+	needs := []string{"setpriv", "choom", "python3"}
 	for _, name := range o.Services {
 		if servers[name].start == nil {
 			return nil, fmt.Errorf("--services: %q is not one of %s", name, strings.Join(slices.Sorted(maps.Keys(servers)), ", "))
@@ -86,109 +92,123 @@ func (o *Options) findPrograms() (map[string]string, error) {
 			path, err = apart[len(apart)-1], nil
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%w; Debian's packages are nginx, postgresql, redis-server, xz-utils, zstd, ffmpeg and golang", err)
+			return nil, fmt.Errorf("%w; tools/harvest installs every program", err)
 		}
 		paths[name] = path
 	}
 	return paths, nil
 }
 
-// Run runs each contender in turn, as often as asked. After an error it returns the runs that were complete.
+// Run runs the services alone and then each contender, as often as asked. After an error it returns the results that were complete.
 func Run(ctx context.Context, o Options) (results []Result, err error) {
-	r := &rig{opts: &o, valued: map[string][]time.Duration{}}
-	defer func() {
-		for i := range results {
-			results[i].account(&o, r.worth)
-		}
-		err = errors.Join(err, r.close())
-	}()
+	r := &rig{opts: &o}
+	defer func() { err = errors.Join(err, r.close()) }()
 	if err := r.open(ctx); err != nil {
 		return nil, err
 	}
-	for run := range o.Runs {
-		for _, c := range o.Contenders {
-			result, err := r.run(ctx, c)
-			if err != nil {
-				return results, fmt.Errorf("%s: %w", c, err)
-			}
-			results = append(results, result)
-			result.account(&o, r.worth)
-			fmt.Fprintf(o.Progress, "Run %d of %s harvested about %.2f.\n", run+1, c, result.Harvest)
-		}
-		if err := r.value(); err != nil {
-			return results, err
+	for number := 1; number <= o.Runs && err == nil; number++ {
+		var run []Result
+		run, err = r.runAll(ctx, number)
+		compareWithPlain(run)
+		results = append(results, run...)
+	}
+	return results, err
+}
+
+// runAll is one run. It values the tasks anew, since a machine's speed drifts.
+func (r *rig) runAll(ctx context.Context, number int) (run []Result, err error) {
+	if !r.opts.Quick {
+		if err := r.value(1); err != nil {
+			return nil, err
 		}
 	}
-	for _, kind := range slices.Sorted(maps.Keys(r.valued)) {
-		fmt.Fprintf(o.Progress, "%s is worth %v of CPU.\n", kind, r.worth(kind).Round(100*time.Millisecond))
+	fmt.Fprintf(r.opts.Progress, "The tasks are worth this much CPU: %s.\n", strings.Trim(fmt.Sprint(r.worth), "map[]"))
+	var first *Result
+	for _, c := range r.opts.lineUp() {
+		result, err := r.run(ctx, c, first)
+		if err != nil {
+			return run, fmt.Errorf("%s: %w", c, err)
+		}
+		result.Run, first = number, cmp.Or(first, result)
+		run = append(run, *result)
+		fmt.Fprintf(r.opts.Progress, "Run %d of %s kept %.2f.\n", number, c, result.Kept)
 	}
-	return results, nil
+	return run, nil
 }
 
 func (r *rig) open(ctx context.Context) (err error) {
-	if r.paths, err = r.opts.findPrograms(); err != nil {
+	o := r.opts
+	if r.paths, err = o.findPrograms(); err != nil {
 		return err
 	}
-	if r.node, err = metal.NewLoneNode(r.opts.Node); err != nil {
+	if r.node, err = metal.NewLoneNode(o.Node); err != nil {
 		return err
 	}
-	if r.dir, err = os.MkdirTemp(r.opts.Dir, "sublet-programs-"); err != nil {
+	if r.dir, err = os.MkdirTemp(o.Dir, "sublet-programs-"); err != nil {
 		return err
 	}
 	r.shared = filepath.Join(r.dir, "shared")
-	if err := cmp.Or(keepTo(r.node.Rest), os.Chmod(r.dir, 0o755), mkdirForNobody(r.shared)); err != nil {
+	if err := errors.Join(keepTo(r.node.Rest), os.Chmod(r.dir, 0o755), mkdirForNobody(r.shared), r.writeInputs()); err != nil {
 		return err
 	}
-	if err := cmp.Or(writeProse(filepath.Join(r.shared, "input"), inputSize), r.value(), r.value()); err != nil {
+	if err := r.value(len(r.node.Cores())); err != nil { // This brings their programs into memory.
 		return err
 	}
-	for _, name := range r.opts.Services {
-		if err := r.addService(ctx, name); err != nil {
+	for i, name := range o.Services {
+		if err := r.addService(name, uint64(i)); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	for _, phase := range []int{before, step} {
-		if err := r.eachService(ctx, func(ctx context.Context, _ int, s *service) error { return s.calibrate(ctx, phase) }); err != nil {
-			return err
-		}
+	if err := r.eachService(ctx, (*service).launch); err != nil {
+		return err
 	}
-	for _, s := range r.services {
-		s.rates[after] = s.rates[before]
-		fmt.Fprintf(r.opts.Progress, "%s gets %.0f requests a second, and %.0f in the step.\n", s.name, s.rates[before], s.rates[step])
+	// A virtual machine's first touch of a page is slow, and must not fall in the first rush.
+	const nearlyAll = 0.9
+	if err := errors.Join(r.holdAll(max(nearlyAll, o.Memory[rush])), r.holdAll(o.Memory[ordinary])); err != nil {
+		return err
 	}
-	return nil
+	return r.eachService(ctx, (*service).calibrate)
 }
 
-func (r *rig) addService(ctx context.Context, name string) (err error) {
+func (r *rig) addService(name string, number uint64) (err error) {
 	s := &service{
 		server: servers[name], name: name, rig: r, request: r.opts.Node.Scale(1 / float64(len(r.opts.Services))),
-		group: r.node.Parent.Child(name + ".service"), dir: filepath.Join(r.dir, name),
+		group: r.node.Parent.Child(name + ".service"), dir: filepath.Join(r.dir, name), random: rand.New(rand.NewPCG(r.opts.Seed, 1+number)),
 	}
-	if err := cmp.Or(s.group.Make(), mkdirForNobody(s.dir)); err != nil {
+	if err := errors.Join(s.group.Make(), mkdirForNobody(s.dir)); err != nil {
 		return err
 	}
 	if s.meter, err = s.group.Meter(); err != nil {
 		return err
 	}
-	_ = s.meter.WatchPressure(s.group) // Only the trace shows it.
+	s.regulator = s.newRegulator()
 	r.services = append(r.services, s)
-	if err := s.start(ctx, s); err != nil {
-		return r.withLog(name, err)
-	}
-	return r.withLog(name, soon(ctx, func() error {
-		request, hangUp, err := s.dial(ctx, s, 0)
-		if err != nil {
-			return err
-		}
-		defer hangUp()
-		return request()
-	}))
+	return nil
 }
 
-func (r *rig) eachService(ctx context.Context, do func(context.Context, int, *service) error) error {
+// launch returns once the service answers.
+func (s *service) launch(ctx context.Context) error {
+	err := s.start(ctx, s)
+	if err == nil {
+		err = soon(ctx, func() error {
+			request, hangUp, err := s.dial(ctx, s, 0)
+			if err != nil {
+				return err
+			}
+			defer hangUp()
+			return request()
+		})
+	}
+	if err != nil {
+		return s.rig.withLog(s.name, fmt.Errorf("%s: %w", s.name, err))
+	}
+	return s.startHolders()
+}
+
+func (r *rig) eachService(ctx context.Context, do func(*service, context.Context) error) error {
 	all, ctx := errgroup.WithContext(ctx)
-	for i, s := range r.services {
-		all.Go(func() error { return do(ctx, i, s) })
+	for _, s := range r.services {
+		all.Go(func() error { return do(s, ctx) })
 	}
 	return all.Wait()
 }
@@ -211,6 +231,7 @@ func keepTo(cpus []int) error {
 		set.Set(cpu)
 	}
 	runtime.GOMAXPROCS(len(cpus) + len(servers)) // A thread that paces a load keeps its processor while it sleeps.
+	debug.SetGCPercent(1000)                     // Each collection delays requests.
 	threads, err := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
@@ -230,23 +251,23 @@ func (r *rig) withLog(name string, err error) error {
 	return fmt.Errorf("%w: %s", err, text[max(0, len(text)-1000):])
 }
 
-// spawn starts a command in one of the node's cgroups, as nobody.
-func (r *rig) spawn(in cgroup.Group, log string, command ...string) (*child.Process, error) {
+// command is how to start a program in one of the node's cgroups, as nobody.
+func (r *rig) command(in cgroup.Group, log string, command ...string) child.Spec {
 	const join = `while [ "$1" != -- ]; do echo 0 >"$1" || exit; shift; done; shift; cd /; exec "$@"`
 	id := strconv.Itoa(nobody)
-	return child.Start(child.Spec{Program: "/bin/sh", Log: r.log(log), CPUs: r.node.Cores(), Args: slices.Concat(
-		[]string{"-c", join, "join"}, in.JoinFiles(in), []string{"--", "setpriv", "--reuid", id, "--regid", id, "--clear-groups"}, command)})
+	return child.Spec{Program: "/bin/sh", Log: r.log(log), CPUs: r.node.Cores(), Args: slices.Concat(
+		[]string{"-c", join, "join"}, in.JoinFiles(in), []string{"--", "setpriv", "--reuid", id, "--regid", id, "--clear-groups"}, command)}
 }
 
 // serve starts a command that runs until its cgroup is removed.
 func (r *rig) serve(in cgroup.Group, log string, command ...string) error {
-	_, err := r.spawn(in, log, command...)
+	_, err := child.Start(r.command(in, log, command...))
 	return err
 }
 
 // finish runs a command to its end.
 func (r *rig) finish(in cgroup.Group, log string, command ...string) error {
-	p, err := r.spawn(in, log, command...)
+	p, err := child.Start(r.command(in, log, command...))
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,86 +15,126 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// runOut is how long the ordinary load goes on after the last phase, so that the tasks then under way can finish.
-const runOut = 30 * time.Second
+const (
+	// runOut is the longest that the ordinary load goes on after the last phase, so that the tasks then under way can finish.
+	runOut = 40 * time.Second
+	// shortWarmUp is enough where there is no agent, which must first learn the load.
+	shortWarmUp = 4 * time.Second
+)
 
 // batchRunner is a contender under way.
 type batchRunner interface {
 	// begin starts the backlog.
 	begin(ctx context.Context, origin mono.Time) error
-	// end removes all of batch, and returns the number of times that a task had been killed.
-	end() (killed int, err error)
+	// end removes all of batch.
+	end() error
 }
 
 type noBatch struct{}
 
 func (noBatch) begin(context.Context, mono.Time) error { return nil }
-func (noBatch) end() (int, error)                      { return 0, nil }
+func (noBatch) end() error                             { return nil }
 
-func (r *rig) run(ctx context.Context, c Contender) (result Result, err error) {
-	o := r.opts
-	result.Contender = c
-	for _, s := range r.services {
-		if s.warm != nil {
-			err = cmp.Or(err, s.warm(ctx, s))
-		}
-	}
-	if err := cmp.Or(err, r.clearJournal()); err != nil {
-		return result, err
-	}
-	span := o.WarmUp + phases*o.Phase + min(runOut, 3*o.Phase/2)
-	var batch batchRunner
-	switch c.way {
-	case alone:
-		batch, span = noBatch{}, o.WarmUp+phases*o.Phase
-	case plainIdle:
-		batch = &plain{rig: r, Contender: c}
-	case koordinator, sublet:
-		cluster := &cluster{rig: r, Contender: c}
-		if batch, err = cluster, cluster.start(ctx); err != nil {
-			_, endErr := cluster.end()
-			return result, errors.Join(err, endErr)
-		}
-	}
-
-	origin := mono.Now().Add(time.Second + settle) // The watch begins a second early.
-	latencies := make([][][]time.Duration, len(r.services))
-	var seconds []second
-	all, running := errgroup.WithContext(ctx)
-	all.Go(func() error { return batch.begin(running, origin) })
-	all.Go(func() (err error) { seconds, err = r.watch(running, origin, span); return err })
-	all.Go(func() error {
-		return r.eachService(running, func(ctx context.Context, i int, s *service) (err error) {
-			latencies[i], err = s.drive(ctx, origin, span, func(t time.Duration) float64 {
-				phase, _ := o.phaseAt(t)
-				return s.rates[phase]
-			})
-			return err
-		})
-	})
-	err = all.Wait()
-	finished, journalErr := r.readJournal(time.Duration(origin))
-	killed, endErr := batch.end()
-	if err := errors.Join(cmp.Or(ctx.Err(), err), journalErr, endErr); err != nil {
-		return result, err
-	}
-
-	result.Killed, result.seconds, result.finished = killed, seconds, finished
-	for i, s := range r.services {
-		result.Services = append(result.Services, answer(o, s.name, s.target, latencies[i]))
-	}
-	return result, r.trace(c, seconds, latencies)
+// record is what was seen of one contender.
+type record struct {
+	seconds []second
+	lives   lives
+	answers []Answer
 }
 
-func (r *rig) trace(c Contender, seconds []second, latencies [][][]time.Duration) (err error) {
-	for i := 0; r.opts.Trace != nil && err == nil && i < len(seconds); i++ {
-		seconds[i].Contender = c
-		for _, list := range latencies {
-			seconds[i].P99 = append(seconds[i].P99, p99(list[i]))
+// run measures one contender. first is the same run's result for the services alone, and nil if this is to be that.
+func (r *rig) run(ctx context.Context, c Contender, first *Result) (*Result, error) {
+	for _, s := range r.services {
+		if s.warm != nil {
+			if err := s.warm(ctx, s); err != nil {
+				return nil, err
+			}
 		}
-		err = json.NewEncoder(r.opts.Trace).Encode(seconds[i])
 	}
-	return err
+	if err := r.clearJournal(); err != nil {
+		return nil, err
+	}
+	var batch batchRunner
+	warmUp := min(r.opts.WarmUp, shortWarmUp)
+	switch c.way {
+	case alone:
+		batch = noBatch{}
+	case plainIdle:
+		batch = newPlain(r, c)
+	case koordinator, sublet:
+		cluster := &cluster{rig: r, Contender: c}
+		if err := cluster.start(ctx); err != nil {
+			return nil, errors.Join(err, cluster.end())
+		}
+		batch, warmUp = cluster, r.opts.WarmUp
+	}
+	seen, err := r.observe(ctx, c, batch, warmUp, first == nil)
+	if err := errors.Join(cmp.Or(ctx.Err(), err), batch.end()); err != nil {
+		return nil, err
+	}
+	result := &Result{Contender: c, Services: seen.answers}
+	result.account(r.opts, seen.seconds, seen.lives, r.worth, cmp.Or(first, result))
+	return result, r.trace(c, seen)
+}
+
+// observe loads the services and runs batch, from the warm-up until the run-out ends.
+func (r *rig) observe(ctx context.Context, c Contender, batch batchRunner, warmUp time.Duration, regulate bool) (*record, error) {
+	o := r.opts
+	seen := &record{lives: lives{}, answers: make([]Answer, len(r.services))}
+	late := make([]time.Duration, len(r.services))
+	origin, over := mono.Now().Add(settle+warmUp), make(chan struct{})
+	all, ctx := errgroup.WithContext(ctx)
+	all.Go(func() error { return batch.begin(ctx, origin) })
+	all.Go(func() (err error) {
+		defer close(over)
+		seen.seconds, err = r.watch(ctx, origin, warmUp, seen.lives)
+		return err
+	})
+	for i, s := range r.services {
+		all.Go(func() (err error) { late[i], err = s.rushMemory(ctx, origin); return err })
+		all.Go(func() error {
+			times := s.regulated(-warmUp, o.length(), o.levelAt)
+			if !regulate {
+				times = s.replayed(-warmUp, o.length()+runOut)
+			}
+			requests, err := s.drive(ctx, origin, times, over)
+			if seen.answers[i] = answer(o, s.name, s.target, requests); regulate {
+				s.remember(requests)
+			}
+			return err
+		})
+	}
+	if err := all.Wait(); err != nil {
+		return nil, err
+	}
+	for i := range late {
+		seen.answers[i].MemoryLate = late[i].Seconds()
+	}
+	journal, err := os.ReadFile(r.journal())
+	if err != nil {
+		return nil, err
+	}
+	failed, err := seen.lives.addJournal(o, string(journal), time.Duration(origin))
+	if len(failed) > 0 {
+		fmt.Fprintf(o.Progress, "Under %s, %d tasks failed, and count as killed. The first was %s, with %s.\n", c, len(failed), failed[0].kind, failed[0].why)
+	}
+	return seen, err
+}
+
+func (r *rig) trace(c Contender, seen *record) error {
+	for _, s := range seen.seconds {
+		if r.opts.Trace == nil || !r.opts.counts(time.Duration(s.At)*time.Second) {
+			continue
+		}
+		s.Contender = c
+		for _, a := range seen.answers {
+			s.P99 = append(s.P99, a.bySecond[s.At])
+		}
+		if err := json.NewEncoder(r.opts.Trace).Encode(s); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *rig) batchGroup() cgroup.Group { return r.node.Parent.Child(r.node.Scope.Name) }

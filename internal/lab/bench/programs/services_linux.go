@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -11,8 +12,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -37,6 +40,7 @@ type server struct {
 
 var servers = map[string]server{
 	"nginx":    {needs: []string{"nginx"}, target: 40 * time.Millisecond, start: startNginx, dial: dialNginx},
+	"jvm":      {needs: []string{"java"}, target: 40 * time.Millisecond, start: startJVM, dial: dialJVM},
 	"redis":    {needs: []string{"redis-server"}, target: 20 * time.Millisecond, start: startRedis, dial: dialRedis},
 	"postgres": {needs: []string{"postgres", "initdb"}, target: 40 * time.Millisecond, start: startReads, dial: dialReads, warm: warmReads},
 	"commits":  {needs: []string{"postgres", "initdb"}, target: 40 * time.Millisecond, start: startCommits, dial: dialCommits, rate: 300},
@@ -53,7 +57,14 @@ type service struct {
 	dir       string
 	addresses []string
 	probe     string
-	rates     [phases]float64 // Requests a second.
+
+	random    *rand.Rand
+	regulator *regulator
+	answered  atomic.Int64
+	script    []time.Duration // When each request was due, in the run's first result.
+
+	holders []holder
+	own     grant.Bytes // The memory that it has apart from theirs.
 }
 
 // listen returns the port of a new address for the service.
@@ -85,6 +96,11 @@ http {
 }
 
 func dialNginx(ctx context.Context, s *service, n int) (func() error, func(), error) {
+	return dialHTTP(ctx, s, n, "Content-Encoding", "gzip")
+}
+
+// dialHTTP returns a request for the service's page, whose answer must have this header.
+func dialHTTP(ctx context.Context, s *service, n int, header, want string) (func() error, func(), error) {
 	conn, err := s.connect(ctx, n)
 	replies := bufio.NewReaderSize(conn, 64<<10)
 	return func() error {
@@ -96,12 +112,36 @@ func dialNginx(ctx context.Context, s *service, n int) (func() error, func(), er
 			return err
 		}
 		defer reply.Body.Close()
-		if reply.StatusCode != http.StatusOK || reply.Header.Get("Content-Encoding") != "gzip" {
-			return fmt.Errorf("it answered %s, encoded as %q", reply.Status, reply.Header.Get("Content-Encoding"))
+		if got := reply.Header.Get(header); reply.StatusCode != http.StatusOK || got != want {
+			return fmt.Errorf("it answered %s, with %s %q and not %q", reply.Status, header, got, want)
 		}
 		_, err = io.Copy(io.Discard, reply.Body)
 		return err
 	}, func() { _ = conn.Close() }, err
+}
+
+// startJVM counts the different words of a text of 100 KB for each request, with a thread for each core of the node.
+// Its garbage collector is the default one, with a thread for each core of its request.
+func startJVM(_ context.Context, s *service) error {
+	port, err := s.listen()
+	text := filepath.Join(s.dir, "text")
+	if err := errors.Join(err, writeProse(text, 100_000)); err != nil {
+		return err
+	}
+	heap := strconv.FormatInt(int64(s.request.Memory/8/grant.MiB), 10) + "m"
+	return s.rig.serve(s.group, s.name, s.rig.paths["java"], "-Xms"+heap, "-Xmx"+heap, "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages", "-XX:-UsePerfData",
+		"-XX:ParallelGCThreads="+strconv.Itoa(max(1, int(s.request.CPU/grant.Core))),
+		"-Dsun.net.httpserver.nodelay=true", "-Dsun.net.httpserver.maxIdleConnections=10000", "-Dsun.net.httpserver.idleInterval=3600",
+		s.rig.script("Words.java"), port, strconv.Itoa(len(s.rig.node.Cores())), text)
+}
+
+func dialJVM(ctx context.Context, s *service, n int) (func() error, func(), error) {
+	text, err := os.ReadFile(filepath.Join(s.dir, "text"))
+	if err != nil {
+		return nil, nil, err
+	}
+	words := slices.Compact(slices.Sorted(strings.FieldsSeq(string(text))))
+	return dialHTTP(ctx, s, n, "Words", strconv.Itoa(len(words)))
 }
 
 // setSize is the members of each of the two sets that Redis intersects. They share half.
@@ -164,7 +204,7 @@ func startPostgres(ctx context.Context, s *service, rows int64) error {
 		return err
 	}
 	if err := s.rig.serve(s.group, s.name, s.rig.paths["postgres"], "-D", data, "-p", port, "-k", "", "-h", "127.0.0.1",
-		"--wal_level=minimal", "--max_wal_senders=0", "--autovacuum=off", "--jit=off", "--dynamic_shared_memory_type=mmap", "--max_parallel_workers_per_gather=0"); err != nil {
+		"--max_connections="+strconv.Itoa(2*s.connections()), "--wal_level=minimal", "--max_wal_senders=0", "--autovacuum=off", "--jit=off", "--dynamic_shared_memory_type=mmap", "--max_parallel_workers_per_gather=0"); err != nil {
 		return err
 	}
 	if err := soon(ctx, func() error { return s.sql(ctx, "SELECT") }); err != nil {
@@ -208,10 +248,11 @@ func (s *service) rows() int64 { return int64(s.rig.opts.Data / rowSize) }
 
 func startReads(ctx context.Context, s *service) error { return startPostgres(ctx, s, s.rows()) }
 
-// dialReads reads rows that are scattered over the table.
+// dialReads hashes rows that are scattered over the table. With less work for each row, PostgreSQL would wait for its own locks on
+// many cores, and fall behind with no batch at all.
 func dialReads(ctx context.Context, s *service, _ int) (func() error, func(), error) {
 	return dialPostgres(ctx, s, fmt.Sprintf(
-		"SELECT md5(repeat(body, 6)) FROM t WHERE id = ANY(ARRAY(SELECT (($1::bigint + i * %d) %% %d + 1)::int FROM generate_series(1, %d) i))",
+		"SELECT md5(repeat(body, 32)) FROM t WHERE id = ANY(ARRAY(SELECT (($1::bigint + i * %d) %% %d + 1)::int FROM generate_series(1, %d) i))",
 		s.rows()/(rowsRead+1), s.rows(), rowsRead), rowsRead, s.rows())
 }
 

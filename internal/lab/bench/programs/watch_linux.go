@@ -1,139 +1,214 @@
 package programs
 
 import (
-	"cmp"
+	"bytes"
 	"context"
-	"fmt"
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/lab/bench/metal"
-	"sublet.example/sublet/internal/node/collapse"
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/daemon"
-	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/mono"
 )
 
 const momentsPerSecond = 10
 
-// watcher turns the node's counters into rates.
+// The names of an agent's cgroups. They are those of every release that can be measured.
+const (
+	containerPrefix = "c-"
+	sweeperPrefix   = "collapse-"
+	dyingSuffix     = "-dying"
+)
+
+// watcher reads the node's counters. It asks an agent only for its grant, so that it measures any build alike.
 type watcher struct {
 	*rig
-	observer  *linux.Observer
-	intruders metal.Intruders
+	origin mono.Time
+	lives  lives
 
-	// As last read.
-	sample        host.Sample
-	used, stalled []time.Duration          // By each service.
-	swept         map[string]time.Duration // By each sweeper.
-	throttles     int64
-	told          map[container.ID]bool // Ends that have been read.
+	at       mono.Time
+	counters map[string]float64 // As last read, in seconds.
 }
 
-// watch records each second of a span.
-func (r *rig) watch(ctx context.Context, origin mono.Time, span time.Duration) (seconds []second, err error) {
-	w := watcher{
-		rig: r, intruders: metal.Intruders{CPUs: r.node.Cores()}, told: map[container.ID]bool{},
-		used: make([]time.Duration, len(r.services)), stalled: make([]time.Duration, len(r.services)),
-	}
-	if w.observer, err = linux.Observe(ctx, r.node.Scope, nil); err != nil {
-		return nil, err
-	}
-	defer w.observer.Close()
-	for at := -1; at < int(span/time.Second) && ctx.Err() == nil; at++ {
-		s := second{At: at, Pressure: make([]float64, len(r.services))}
-		if err := w.second(&s, origin.Add(time.Duration(at)*time.Second)); err != nil {
+// watch records each second from the warm-up on, until the tasks that count have ended or the run-out has.
+func (r *rig) watch(ctx context.Context, origin mono.Time, warmUp time.Duration, all lives) (seconds []second, err error) {
+	w := watcher{rig: r, origin: origin, lives: all, at: mono.Now(), counters: map[string]float64{}}
+	end := r.opts.length()
+	// The first second only sets the counters.
+	for at := -warmUp - time.Second; at < end || at < end+runOut && w.awaited(end); at += time.Second {
+		s, err := w.second(ctx, at)
+		if err != nil {
 			return nil, err
-		} else if at >= 0 {
-			seconds = append(seconds, s)
 		}
+		seconds = append(seconds, s)
 	}
 	return seconds, nil
 }
 
-func (w *watcher) second(s *second, from mono.Time) error {
-	began := w.sample.At
-	for n := 1; n <= momentsPerSecond; n++ {
-		time.Sleep(from.Add(time.Duration(n) * time.Second / momentsPerSecond).Sub(mono.Now()))
-		before := w.sample.At
-		m, waited, err := w.moment(s)
+// awaited reports whether a container that started before some time still runs.
+func (w *watcher) awaited(before time.Duration) bool {
+	for _, l := range w.lives {
+		if l.fate == unfinished && l.from < before {
+			return true
+		}
+	}
+	return false
+}
+
+// rise returns how far a counter has risen since it was last read.
+func (w *watcher) rise(name string, seconds float64) float64 {
+	rise := max(0, seconds-w.counters[name])
+	w.counters[name] += rise
+	return rise
+}
+
+// used returns the core-seconds that a cgroup has used since it was last read, and zero if it is not there.
+func (w *watcher) used(group cgroup.Group) float64 {
+	cpu, _ := cpuOf(group)
+	return w.rise(group.String(), cpu.Seconds())
+}
+
+func (w *watcher) second(ctx context.Context, at time.Duration) (second, error) {
+	s := second{At: int(at / time.Second), Lent: w.readAgent()}
+	var unused Missed
+	for n := range time.Duration(momentsPerSecond) {
+		if err := sleepUntil(ctx, w.origin.Add(at+(n+1)*time.Second/momentsPerSecond)); err != nil {
+			return s, err
+		}
+		m, span, err := w.moment(&s, at+n*time.Second/momentsPerSecond)
 		if err != nil {
-			return err
+			return s, err
 		}
-		// A late reading makes the next moment short, so each counts for its length.
-		weight := float64(w.sample.At.Sub(before)) / float64(w.sample.At.Sub(began))
-		s.Services, s.Batch = s.Services+weight*(m.services-s.Services), s.Batch+weight*(m.batch-s.Batch)
-		s.Missed.add(s.Missed, -weight)
-		s.Missed.add(m.missed(), weight)
-		for i := range waited {
-			s.Pressure[i] += weight * (waited[i] - s.Pressure[i])
-		}
-		s.Quota, s.Lent = s.Quota+weight*(m.quota-s.Quota), m.lent
+		s.Capacity += span * m.capacity
+		s.Services += span * m.services
+		s.Batch += span * m.batch
+		s.Quota += span * m.quota
+		s.Runnable += span * m.runnable
+		s.Missed.Agent += span * m.agent
+		unused.add(m.unused(), span)
 	}
-	stolen, err := w.intruders.Since(&w.sample)
-	s.Stolen = stolen.Cores()
-	s.Missed.Overhead, s.Missed.Threads = s.Missed.Overhead+s.Stolen, s.Missed.Threads-s.Stolen
-	return err
+	// The kernel counts idle time too coarsely for a moment, so what went outside the node is taken off each cause alike.
+	idle, err := w.readCPUs(&s)
+	s.Missed.Outside = s.Capacity - s.Services - s.Batch - s.Missed.Agent
+	if unused.sum() > 0 {
+		s.Missed.add(unused, idle/unused.sum())
+		s.Missed.Outside -= idle
+	}
+	return s, err
 }
 
-// moment reads the node, and returns each service's pressure too. It adds any new kills to s.
-func (w *watcher) moment(s *second) (m moment, waited []float64, err error) {
-	last := w.sample
-	if err := w.observer.Sample(&w.sample); err != nil {
-		return m, nil, err
+// readCPUs notes what the host took from the node's CPUs, and returns the core-seconds for which they were idle.
+func (w *watcher) readCPUs(s *second) (float64, error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
 	}
-	cores := func(d time.Duration) float64 { return float64(d) / float64(w.sample.At.Sub(last.At)) }
-	for i, service := range w.services {
-		cpu, cpuErr := service.meter.CPU()
-		stalled, stalledErr := service.meter.Stalled()
-		m.services, waited = m.services+cores(cpu-w.used[i]), append(waited, cores(stalled-w.stalled[i]))
-		w.used[i], w.stalled[i], err = cpu, stalled, cmp.Or(err, cpuErr, stalledErr)
+	stat, err := proc.Stat()
+	var idle, stolen float64
+	for _, cpu := range w.node.Cores() {
+		times := stat.CPU[int64(cpu)]
+		idle, stolen = idle+times.Idle+times.Iowait, stolen+times.Steal
 	}
-	batch := w.batchGroup()
+	s.Stolen = w.rise("stolen", stolen)
+	return w.rise("idle", idle), err
+}
+
+// moment reads the tenth of a second that began at some time, and returns its true length. It adds the sweeps to s.
+func (w *watcher) moment(s *second, at time.Duration) (m moment, span float64, err error) {
+	now, batch := mono.Now(), w.batchGroup()
+	span, w.at = now.Sub(w.at).Seconds(), now
+	m = moment{capacity: w.opts.Node.CPU.Cores(), lent: s.Lent}
+	whole, err := cpuOf(w.node.Parent)
+	for _, service := range w.services {
+		cpu, serviceErr := service.meter.CPU()
+		m.services += w.rise(service.name, cpu.Seconds()) / span
+		err = errors.Join(err, serviceErr)
+	}
+	m.batch = (w.used(batch) + w.used(w.node.Parent.Child(w.node.Scope.Name+dyingSuffix))) / span
+	m.agent = w.rise("node", whole.Seconds())/span - m.services - m.batch
 	limits, _ := batch.Limits() // There may be no batch.
-	throttles := batch.Throttles()
-	m.capacity, m.batch, m.quota = w.opts.Node.CPU.Cores(), cores(w.sample.BatchCPU-last.BatchCPU), limits.CPU.Cores()
-	m.overhead, m.sweeps = cores(w.sample.OtherCPU-last.OtherCPU)-m.services, cores(w.sweeps())
-	m.throttled, w.throttles, m.lent = throttles > w.throttles, throttles, w.readAgent(s)
-	return m, waited, err
-}
+	m.quota, m.throttled = limits.CPU.Cores(), w.throttled(batch)/span
 
-// sweeps returns the CPU that sweepers have used since the last call.
-func (w *watcher) sweeps() (used time.Duration) {
-	swept := map[string]time.Duration{}
-	for _, name := range w.batchGroup().Children() {
-		if !strings.HasPrefix(name, collapse.SweeperPrefix) {
+	for _, l := range w.lives {
+		l.fate = killed // Unless it is seen below, or the journal says otherwise.
+	}
+	s.Tasks = 0
+	for _, name := range batch.Children() {
+		group := batch.Leaf(name)
+		if strings.HasPrefix(name, sweeperPrefix) {
+			s.Missed.Sweeps += w.used(group)
+		}
+		id, isContainer := strings.CutPrefix(name, containerPrefix)
+		if !isContainer {
 			continue
 		}
-		if meter, err := w.batchGroup().Leaf(name).Meter(); err == nil { // It may have just gone.
-			swept[name], _ = meter.CPU()
-			used += max(0, swept[name]-w.swept[name])
-			meter.Close()
+		l := w.lives.of(id, at)
+		l.use(w.opts, at, w.used(group))
+		if threads, _ := group.Threads(); len(threads) > 0 { // It may have just gone.
+			l.fate, l.to = unfinished, now.Sub(w.origin)
+			m.runnable += runnable(threads)
+			m.throttled += w.throttled(group) / span
+			s.Tasks++
 		}
 	}
-	w.swept = swept
-	return used
+	return m, span, err
 }
 
-// readAgent goes by the agent's status, which is up to a second old.
-func (w *watcher) readAgent(s *second) (l lent) {
+// throttled returns the core-seconds for which a cgroup's own quota has held it back since it was last read.
+func (w *watcher) throttled(group cgroup.Group) float64 {
+	key, unit := "throttled_time ", 1e-9
+	if group.V2 {
+		key, unit = "throttled_usec ", 1e-6
+	}
+	path := filepath.Join(group.Dirs[cgroup.CPU], "cpu.stat")
+	text, _ := os.ReadFile(path) // One that is not there is not held back.
+	_, rest, _ := strings.Cut(string(text), key)
+	number, _, _ := strings.Cut(rest, "\n")
+	count, _ := strconv.ParseFloat(number, 64)
+	return w.rise(path, count*unit)
+}
+
+// runnable counts the threads that are on a CPU, or wait for one.
+func runnable(threads []int) (count float64) {
+	var text [64]byte // A thread's state follows its id and its name.
+	for _, thread := range threads {
+		id := strconv.Itoa(thread)
+		fd, err := unix.Open("/proc/"+id+"/task/"+id+"/stat", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err != nil { // It has ended.
+			continue
+		}
+		if n, _ := unix.Read(fd, text[:]); bytes.Contains(text[:max(n, 0)], []byte(") R ")) {
+			count++
+		}
+		_ = unix.Close(fd)
+	}
+	return count
+}
+
+// readAgent goes by the agent's status, which is up to a second old. It notes the reasons for the latest kills.
+func (w *watcher) readAgent() lent {
 	status, err := daemon.ReadStatus(w.node.RunDir())
 	if err != nil { // Not every contender has an agent.
-		return l
+		return lent{}
 	}
-	l.Target, l.Allocated, s.Tasks = status.Target.CPU.Cores(), status.Allocated.CPU.Cores(), len(status.Containers)
+	l := lent{Known: true, Target: status.Target.CPU.Cores(), Allocated: status.Allocated.CPU.Cores()}
 	for _, c := range status.Containers {
 		if c.Paused {
 			l.Paused += c.Request.CPU.Cores()
 		}
 	}
 	for _, e := range status.Ends {
-		if !w.told[e.ID] && e.Reason != container.Exited.String() {
-			s.Kills = append(s.Kills, fmt.Sprintf("%s: %s", e.Reason, e.Detail))
+		if e.Reason != container.Exited.String() {
+			w.lives.of(string(e.ID), mono.Now().Sub(w.origin)).why = e.Reason + ": " + e.Detail
 		}
-		w.told[e.ID] = true
 	}
 	return l
 }

@@ -1,0 +1,21 @@
+package programs
+
+import "testing"
+
+func TestContendersAreRead(t *testing.T) {
+	for text, want := range map[string]Contender{
+		"sublet+targets:/opt/old":    {way: sublet, programs: "/opt/old", targets: true},
+		"cpu.idle:tasks=4:quota=0.9": {way: plainIdle, tasks: 4, quota: 0.9},
+		"alone":                      {way: alone},
+	} {
+		var got Contender
+		if want.text = text; got.UnmarshalText([]byte(text)) != nil || got != want {
+			t.Errorf("%s was read as %#v", text, got)
+		}
+	}
+	for _, text := range []string{"", "alone:1", "cpu.idle:tasks=0", "cpu.idle:quota=NaN", "cpu.idle:weight=1", "sublet+"} {
+		if new(Contender).UnmarshalText([]byte(text)) == nil {
+			t.Errorf("%q was taken", text)
+		}
+	}
+}

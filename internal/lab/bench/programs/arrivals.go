@@ -30,12 +30,35 @@ func chain(parts ...arrivals) arrivals {
 	}
 }
 
+// topUp yields all of base, and between them more random times, at the rate that is asked for each moment if that is above zero.
+func topUp(base arrivals, random *rand.Rand, rate func(time.Duration) float64) arrivals {
+	return func(yield func(time.Duration) bool) {
+		var last time.Duration
+		var perSecond float64
+		wait := random.ExpFloat64() // In expected arrivals.
+		for at := range base {
+			for wait < perSecond*(at-last).Seconds() {
+				last, wait = last+time.Duration(wait/perSecond*float64(time.Second)), random.ExpFloat64()
+				if !yield(last) {
+					return
+				}
+			}
+			if !yield(at) {
+				return
+			}
+			wait -= perSecond * (at - last).Seconds()
+			last, perSecond = at, max(0, rate(at))
+		}
+	}
+}
+
 // regulator finds the rate at which a service uses the cores that are meant, though the machine's speed drifts. It goes by
 // the CPU that a request has lately cost, and never by how long one waited, so the load stays open-loop.
 //
-// It must run only while there is no batch. Batch makes requests cost more, and would be rewarded with fewer of them.
+// Beside batch it may only add requests. Batch makes them cost more, and must not be rewarded with fewer.
 type regulator struct {
 	cores, rates [levels]float64
+	gain         float64 // How far each reading moves a rate.
 	read         func() (cpu time.Duration, answered int64)
 
 	// As last read.
@@ -46,7 +69,7 @@ type regulator struct {
 
 // rate returns the requests a second for a moment.
 func (g *regulator) rate(at time.Duration, level int) float64 {
-	const every, gain = time.Second / 4, 0.3
+	const every = time.Second / 4
 	since := at - g.at
 	steady := level == g.level && since >= 0 && since < 4*every
 	if steady && since < every {
@@ -55,7 +78,7 @@ func (g *regulator) rate(at time.Duration, level int) float64 {
 	cpu, answered := g.read()
 	if steady && answered > g.answered && cpu > g.cpu {
 		cost := (cpu - g.cpu).Seconds() / float64(answered-g.answered)
-		g.rates[level] += gain * (g.cores[level]/cost - g.rates[level])
+		g.rates[level] += g.gain * (g.cores[level]/cost - g.rates[level])
 	}
 	g.level, g.at, g.cpu, g.answered = level, at, cpu, answered
 	return g.rates[level]

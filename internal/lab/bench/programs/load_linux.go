@@ -84,7 +84,7 @@ func pace(ctx context.Context, due chan<- time.Duration, origin mono.Time, times
 // newRegulator starts from a guess at a request's cost.
 func (s *service) newRegulator() *regulator {
 	const guess = 10 * time.Millisecond
-	g := &regulator{read: func() (time.Duration, int64) {
+	g := &regulator{gain: 0.3, read: func() (time.Duration, int64) {
 		cpu, _ := s.meter.CPU() // The watcher reports a meter that fails.
 		return cpu, s.answered.Load()
 	}}
@@ -123,10 +123,21 @@ func (s *service) remember(requests []request) {
 	slices.Sort(s.script)
 }
 
-// replayed returns those same times, between a warm-up and a run-out at their ordinary rate.
+// replayed returns those same times, between a warm-up and a run-out at their ordinary rate. If the machine has since become
+// faster, it adds requests until the load is as meant.
 func (s *service) replayed(from, to time.Duration) arrivals {
 	o := s.rig.opts
-	beforeRush, _ := slices.BinarySearch(s.script, o.Phase)
-	rate := func(time.Duration) float64 { return float64(max(1, beforeRush)) / o.Phase.Seconds() }
-	return chain(poisson(s.random, from, 0, rate), slices.Values(s.script), poisson(s.random, o.length(), to, rate))
+	var rates [levels]float64
+	spans := [levels]time.Duration{2 * o.Phase, o.Rush}
+	for _, at := range s.script {
+		rates[o.levelAt(at)] += 1 / spans[o.levelAt(at)].Seconds()
+	}
+	usual := func(time.Duration) float64 { return rates[ordinary] }
+	same := chain(poisson(s.random, from, 0, usual), slices.Values(s.script), poisson(s.random, o.length(), to, usual))
+	if s.rate != 0 {
+		return same
+	}
+	slow := *s.regulator // It is heeded only upward, so any noise in it would add load.
+	slow.rates, slow.gain = rates, 0.05
+	return topUp(same, s.random, func(at time.Duration) float64 { return slow.rate(at, o.levelAt(at)) - rates[o.levelAt(at)] })
 }

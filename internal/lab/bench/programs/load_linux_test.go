@@ -27,12 +27,12 @@ func (c *costly) serve(times arrivals) (requests []request, cores [levels]float6
 	return requests, cores
 }
 
-func TestTheLoadIsRegulatedAloneAndThenNeverMoves(t *testing.T) {
+func TestTheLoadIsRegulatedAloneAndThenOnlyUpward(t *testing.T) {
 	o := short
 	o.Phase, o.Rush = time.Minute, time.Minute
 	c := &costly{service: &service{rig: &rig{opts: &o}, random: rand.New(rand.NewPCG(1, 1))}, cost: 3 * time.Millisecond}
 	meant := [levels]float64{3.6, 7.2}
-	c.regulator = &regulator{cores: meant, rates: [levels]float64{500, 1000}, read: func() (time.Duration, int64) { return c.cpu, c.count }}
+	c.regulator = &regulator{gain: 0.3, cores: meant, rates: [levels]float64{500, 1000}, read: func() (time.Duration, int64) { return c.cpu, c.count }}
 	alone, cores := c.serve(c.regulated(-4*time.Second, o.length(), o.levelAt))
 	for level := range cores {
 		if math.Abs(cores[level]/meant[level]-1) > 0.02 {
@@ -49,6 +49,14 @@ func TestTheLoadIsRegulatedAloneAndThenNeverMoves(t *testing.T) {
 	outside := func(r request) bool { return !o.counts(r.due) }
 	if alone, beside := slices.DeleteFunc(alone, outside), slices.DeleteFunc(beside, outside); !slices.Equal(alone, beside) {
 		t.Errorf("it got %d requests alone, and %d others beside batch", len(alone), len(beside))
+	}
+
+	c.cost = 2700 * time.Microsecond // The machine has become faster.
+	_, cores = c.serve(c.replayed(-20*time.Second, o.length()))
+	for level := range cores {
+		if math.Abs(cores[level]/meant[level]-1) > 0.02 {
+			t.Errorf("on a faster machine it used %v cores, and %v were meant", cores, meant)
+		}
 	}
 }
 

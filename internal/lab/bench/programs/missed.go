@@ -11,8 +11,9 @@ type Missed struct {
 	Agent      float64 `json:"agent"`      // The agent, the keeper and the containers' gateways.
 	Outside    float64 `json:"outside"`    // The host, the kernel's own threads, and other processes.
 
-	// It was left idle while a quota held batch back.
-	Throttled float64 `json:"throttled"`
+	// It was left idle while a quota held threads back:
+	Throttled float64 `json:"throttled"` // that of all batch,
+	Capped    float64 `json:"capped"`    // or a container's own.
 	// It was left idle with fewer runnable batch threads than cores. What would have had more there:
 	Paused   float64 `json:"paused"`   // containers that were not paused,
 	Unfilled float64 `json:"unfilled"` // tasks in the room that the grant had,
@@ -22,12 +23,12 @@ type Missed struct {
 	Queued float64 `json:"queued"`
 }
 
-var causeNames = []any{"KILLED", "UNFIN", "SWEEPS", "UPKEEP", "AGENT", "OUTSIDE", "THROTTLED", "PAUSED", "UNFILLED", "OFFER", "ASLEEP", "QUEUED"}
+var causeNames = []any{"KILLED", "UNFIN", "SWEEPS", "UPKEEP", "AGENT", "OUTSIDE", "THROTTLED", "CAPPED", "PAUSED", "UNFILLED", "OFFER", "ASLEEP", "QUEUED"}
 
 // causes is in the order of causeNames.
 func (m *Missed) causes() []*float64 {
 	return []*float64{
-		&m.Killed, &m.Unfinished, &m.Sweeps, &m.Upkeep, &m.Agent, &m.Outside, &m.Throttled, &m.Paused, &m.Unfilled, &m.Offer, &m.Asleep, &m.Queued,
+		&m.Killed, &m.Unfinished, &m.Sweeps, &m.Upkeep, &m.Agent, &m.Outside, &m.Throttled, &m.Capped, &m.Paused, &m.Unfilled, &m.Offer, &m.Asleep, &m.Queued,
 	}
 }
 
@@ -48,7 +49,7 @@ func (m *Missed) sum() (sum float64) {
 type moment struct {
 	capacity, services, batch, agent float64
 	quota                            float64 // Zero if there is none.
-	throttled                        float64 // The cores on which a quota held a batch thread back.
+	throttled, capped                float64 // The cores on which that, or a container's own, held a thread back.
 	runnable                         float64 // Batch's threads, at the end of it.
 	lent                             lent
 }
@@ -74,6 +75,7 @@ func (m *moment) unused() (out Missed) {
 		return Missed{Throttled: left}
 	}
 	out.Throttled = take(&left, m.throttled)
+	out.Capped = take(&left, m.capped)
 	lacking := take(&left, m.capacity-m.runnable)
 	if m.lent.Known {
 		out.Paused = take(&lacking, m.lent.Paused)

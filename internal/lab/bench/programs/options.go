@@ -1,6 +1,6 @@
 // Package programs measures lending beside real programs. One node of this machine runs real services under an
 // open-loop load, with a rush in which they also take memory back. They run alone first, which fixes the time of every
-// request. Then each contender runs a backlog of real batch programs beside the very same requests.
+// request. Then each contender runs a backlog of real batch programs beside those same requests.
 package programs
 
 import (

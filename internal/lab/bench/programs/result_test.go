@@ -148,7 +148,7 @@ func TestIdleCPUIsBlamedOnWhatHeldBatchBack(t *testing.T) {
 		want Missed
 	}{
 		"a quota that binds":    {moment{throttled: 0.5, quota: 2, runnable: 2}, Missed{Throttled: 1.75}},
-		"one that seldom does":  {moment{throttled: 0.5, quota: 4, runnable: 8}, Missed{Throttled: 0.25, Queued: 1.5}},
+		"one that seldom does":  {moment{throttled: 0.5, capped: 1, quota: 4, runnable: 8}, Missed{Throttled: 0.25, Capped: 0.5, Queued: 1}},
 		"few threads, no agent": {moment{runnable: 6}, Missed{Asleep: 1, Queued: 0.75}},
 		"few threads, an agent": {
 			moment{runnable: 5, lent: lent{Known: true, Target: 7, Allocated: 6.5, Paused: 1}},

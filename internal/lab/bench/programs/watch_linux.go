@@ -155,7 +155,7 @@ func (w *watcher) moment(s *second, at time.Duration) (m moment, span float64, e
 		if threads, _ := group.Threads(); len(threads) > 0 { // It may have just gone.
 			l.fate, l.to = unfinished, now.Sub(w.origin)
 			m.runnable += runnable(threads)
-			m.throttled += w.throttled(group) / span
+			m.capped += w.throttled(group) / span
 			s.Tasks++
 		}
 	}

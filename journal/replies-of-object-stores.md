@@ -33,5 +33,6 @@ Twenty tasks each counted 1 to 5 in their checkpoints, and a task with 61 output
 
 That run also showed nodes closing for a moment at the start, over ids that kept changing. The first guess was a listing that lacked `v1/id`. In fact a new SeaweedFS took 12 s over its first write,
 and every call that had found no id by then wrote its own. A node now makes one at a time. Two nodes can still race, which costs a second.
+A second run showed one stray 404 failing a node's probe, as a caller with a deadline got no repeats at all. It now gets a tenth of its time.
 
 **Tests.** `replies_test.go` runs the real client against a stand-in in virtual time. `TestNoStrayReplyOfAProxyLosesACheckpoint` spoils each request of three attempts in turn, in four ways.

@@ -423,11 +423,27 @@ func TestEveryKindOfRequestOutlastsThrottlingUnlessItsCallerHasADeadline(t *test
 		}
 		s := store.New(b)
 		must(t, s.Check(t.Context()), s.PutOutput(t.Context(), "a", "default", []link.LogPart{{Size: 2, Data: strings.NewReader("42")}}))
+		must(t, s.DeleteCheckpoint(t.Context(), "task"))
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		if _, err := s.ReadOutput(ctx, "a", container.Output{}, 0); err == nil || ctx.Err() != nil {
 			t.Errorf("a broker's read gave %v, with no time left to ask the node: %v", err, ctx.Err())
 		}
+	})
+}
+
+func TestOneStrayReplyDoesNotFailACheckThatHasADeadline(t *testing.T) {
+	withStandIn(t, func(t *testing.T, server *standIn, b store.Bucket) {
+		server.front = func(r *http.Request) *http.Response {
+			if !lists(r) {
+				return nil
+			}
+			server.front = nil
+			return strayNotFound()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		must(t, store.New(b).Check(ctx))
 	})
 }
 

@@ -201,7 +201,7 @@ func (s *s3) delete(ctx context.Context, name string) error {
 		return err
 	}
 	if store.IsShared(name) { // If only the answer was lost, a second request would remove what has been put there since.
-		return s.explain(remove(s.once))
+		return s.explain(insistFor(ctx, patienceIfThrottled, func() error { return remove(s.once) }))
 	}
 	return s.explain(insist(ctx, func() error { return remove(s.client) }))
 }

@@ -48,7 +48,8 @@ func (f *jobOutputFlags) reader(ctx context.Context) (*jobReader, error) {
 	if err != nil {
 		return nil, badInput(err)
 	}
-	remote, r := f.remote(credentials), &jobReader{from: f.queueOutputs(credentials)}
+	remote := f.remote(credentials)
+	r := &jobReader{from: &remote.Logs}
 	if r.job, err = getJob(ctx, remote, f.Job); err != nil {
 		return nil, err
 	}

@@ -35,11 +35,12 @@ func (c *logsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
+	remote := c.remote(credentials)
 	number, notANumber := strconv.ParseUint(c.ID, 10, 64)
 	if notANumber == nil && !c.Container {
-		return c.ofTask(ctx, c.remote(credentials), c.queueOutputs(credentials), queue.TaskID(number))
+		return c.ofTask(ctx, remote, queue.TaskID(number))
 	}
-	logs := &client.Logs{Brokers: c.outputs(credentials, c.Brokers), ID: container.ID(c.ID), Output: container.Output{Stderr: c.Stderr}}
+	logs := &client.Logs{Brokers: liveOutputs(credentials, remote, c.Brokers), ID: container.ID(c.ID), Output: container.Output{Stderr: c.Stderr}}
 	err = logs.Copy(ctx, os.Stdout, false) // A wrong address, or a node that is gone, shows at once.
 	if err == nil && c.Follow {
 		logs.Patience, logs.Waiting = client.RestartPatience, notifyWaiting
@@ -48,7 +49,8 @@ func (c *logsCmd) Run(ctx context.Context) error {
 	return errors.Join(err, dropped(logs))
 }
 
-func (c *logsCmd) ofTask(ctx context.Context, remote *queueclient.Remote, from *client.Brokers, id queue.TaskID) error {
+func (c *logsCmd) ofTask(ctx context.Context, remote *queueclient.Remote, id queue.TaskID) error {
+	from := &remote.Logs // The queue may have the only copy.
 	task, err := remote.Wait(ctx, id, 0)
 	if err != nil {
 		return err

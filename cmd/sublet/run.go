@@ -13,7 +13,6 @@ import (
 	"github.com/alecthomas/kong"
 
 	"sublet.example/sublet/api/apipb"
-	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/config"
@@ -22,7 +21,6 @@ import (
 	"sublet.example/sublet/internal/ops/cli"
 	"sublet.example/sublet/internal/ops/spool"
 	"sublet.example/sublet/internal/ops/terminal"
-	"sublet.example/sublet/internal/pki"
 )
 
 // The exit codes of run besides the command's own, as docker and shells use them.
@@ -111,11 +109,10 @@ func (c *runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
-	remote, inputs := c.remote(credentials), client.NewInputs(c.Scheduler, credentials.ClientTLSFor(pki.Scheduler), nil)
+	remote := c.remote(credentials)
 	if stream != nil {
 		defer stream.Close()
-		inputs.Patience = remote.Patience
-		if err := checkStreaming(context.WithoutCancel(ctx), inputs); err != nil {
+		if err := checkStreaming(context.WithoutCancel(ctx), &remote.Inputs); err != nil {
 			return exitError{Code: exitNotRun, Err: err}
 		}
 	}
@@ -134,7 +131,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	to := attachToOwnStreams(c.outputs(credentials, c.Brokers), spec.SplitStderr, func(err error) {
+	to := attachToOwnStreams(liveOutputs(credentials, remote, c.Brokers), spec.SplitStderr, func(err error) {
 		if errors.Is(err, syscall.EPIPE) {
 			cancel(err)
 		} else {
@@ -142,13 +139,13 @@ func (c *runCmd) Run(ctx context.Context) error {
 		}
 	})
 	if stream != nil {
-		to.Feed = feedFrom(stream, inputs, to.Notify, cancel)
+		to.Feed = feedFrom(stream, &remote.Inputs, to.Notify, cancel)
 	}
 	task, err := followTask(ctx, remote, id, to)
 	if ctx.Err() != nil {
 		return abandon(ctx, remote, id)
 	}
-	return exitOf(id, &task, errors.Join(err, saveOutputs(ctx, c.queueOutputs(credentials), &task, saveAs)))
+	return exitOf(id, &task, errors.Join(err, saveOutputs(ctx, &remote.Logs, &task, saveAs)))
 }
 
 // task returns what to submit, and its standard input if that is not in the spec.

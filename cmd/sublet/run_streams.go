@@ -74,9 +74,12 @@ func followTask(ctx context.Context, remote *queueclient.Remote, id queue.TaskID
 	}
 }
 
-// queueOutputs reads through the scheduler, whose queue may have the only copy.
-func (f queueFlags) queueOutputs(credentials *pki.Credentials) *client.Brokers {
-	return client.NewBrokers(f.Scheduler, credentials.ClientTLSFor(pki.Scheduler), nil)
+// liveOutputs returns where a caller reads what its containers' nodes have. Only the scheduler knows which are a submitter's.
+func liveOutputs(credentials *pki.Credentials, remote *queueclient.Remote, brokers []string) *client.Brokers {
+	if credentials.Identity().Role == pki.Submitter {
+		return &remote.Logs
+	}
+	return client.NewBrokers(brokers, credentials.ClientTLS(), nil)
 }
 
 // outputOf names an output of a task's last container. That of a success is worth waiting for.

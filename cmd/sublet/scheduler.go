@@ -81,11 +81,3 @@ type queueFlags struct {
 func (f queueFlags) remote(credentials *pki.Credentials) *queueclient.Remote {
 	return queueclient.NewRemote(f.Scheduler, credentials.ClientTLSFor(pki.Scheduler))
 }
-
-// outputs returns where a caller reads its containers' output. Only the scheduler knows which are a submitter's.
-func (f queueFlags) outputs(credentials *pki.Credentials, brokers []string) *client.Brokers {
-	if credentials.Identity().Role == pki.Submitter {
-		return client.NewBrokers(f.Scheduler, credentials.ClientTLSFor(pki.Scheduler), nil)
-	}
-	return client.NewBrokers(brokers, credentials.ClientTLS(), nil)
-}

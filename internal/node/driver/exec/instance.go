@@ -68,6 +68,7 @@ func (i *instance) Run() {
 	i.started()
 	if err == nil {
 		i.usage = i.d.countUsage(i.task)
+		i.record.holdCarrier()
 	}
 	unkept := i.unlessKilled(i.keepOutput) // A disk or a store that hangs must not hold up a kill.
 	undelivered := i.d.awaitDelivery(i.task)

@@ -21,8 +21,8 @@ import (
 )
 
 // A container with a streamed input has the carrier of package stdin as its waiter's sandbox.InputFD. The waiter's death is the
-// container's, so while a command can still succeed, its input is open. Its holder has the carrier too: the kernel closes
-// a killed waiter's files before it kills the command, which would see an end of input for that moment.
+// container's, so while a command can still succeed, its input is open. Its holder and the agent have the carrier too: the
+// kernel closes a killed waiter's files before it kills the command, which would see an end of input for that moment.
 
 // WriteInput adds to a container's streamed standard input. Any goroutine may call it, but only one for each container.
 func (d *Driver) WriteInput(chunk *link.InputChunk) link.InputAck {
@@ -46,21 +46,46 @@ func (d *Driver) WriteInput(chunk *link.InputChunk) link.InputAck {
 	return ack
 }
 
+// openCarrier returns nil if the waiter has gone. Otherwise the caller must close both.
+func (r *record) openCarrier() (waiter *proc.Process, carrier int, _ error) {
+	waiter, err := proc.Find(r.PID, r.Birth)
+	if waiter == nil {
+		return nil, -1, err
+	}
+	carrier, err = waiter.CopyFD(sandbox.InputFD)
+	if err == nil {
+		return waiter, carrier, nil
+	}
+	waiter.Close()
+	if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.EBADF) { // It is exiting.
+		return nil, -1, nil
+	}
+	return nil, -1, err
+}
+
 // withCarrier calls use, unless the waiter has gone.
 func (r *record) withCarrier(use func(carrier int) error) error {
-	waiter, err := proc.Find(r.PID, r.Birth)
+	waiter, carrier, err := r.openCarrier()
 	if waiter == nil {
 		return err
 	}
 	defer waiter.Close()
-	carrier, err := waiter.CopyFD(sandbox.InputFD)
-	if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.EBADF) { // It is exiting.
-		return nil
-	} else if err != nil {
-		return err
-	}
 	defer unix.Close(carrier)
 	return use(carrier)
+}
+
+// holdCarrier keeps a streamed input open until all of the container's processes are gone, in case its holder is killed.
+func (r *record) holdCarrier() {
+	if !r.StreamStdin {
+		return
+	}
+	if waiter, carrier, _ := r.openCarrier(); waiter != nil { // WriteInput reports any error.
+		go func() {
+			defer waiter.Close()
+			defer unix.Close(carrier)
+			waiter.Wait()
+		}()
+	}
 }
 
 // endAbandoned kills the containers that would wait for their input for ever.

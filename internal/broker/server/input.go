@@ -50,7 +50,7 @@ func (s inputAPI) WriteInput(ctx context.Context, r *pb.WriteInputRequest) (*pb.
 	switch {
 	case !here:
 		return askOwner(ctx, s.server, record.Node, func(ctx context.Context, p *peer) (*pb.WriteInputResponse, error) { return p.WriteInput(ctx, r) })
-	case view.Grant.Level < grant.Level040: // It would never answer.
+	case view.Level < grant.Level040: // It would never answer.
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the agent of node %s is too old to take input", record.Node))
 	}
 	return s.writeToNode(ctx, a, record.Node, r)

@@ -3,52 +3,44 @@
 package daemon
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
+	"sublet.example/sublet/internal/node/sandbox"
 )
 
-// The moment in which one could is short, so there are several commands.
-var readersOfInput = []container.ID{"a", "b", "c", "d", "e", "f"}
-
-// expectNoEndOfInput starts commands that wait for their streamed input, and runs kill.
-func (c *cluster) expectNoEndOfInput(kill func()) {
+// Package linux shows what a command sees as it is killed if only its waiter holds its input. Either of these may be gone by then.
+func TestAStreamedInputIsHeldByItsHolderAndByEachAgent(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
 	c.launch()
-	for _, id := range readersOfInput {
-		c.start(id, &container.Spec{
-			Command: []string{"sh", "-c", "umask 0; exec 3>>" + c.File("said") + "; echo up; read -r _; echo ended >&3"}, StreamStdin: true,
-			Request: grant.Resources{CPU: 10, Memory: 16 * grant.MiB},
+	c.start("task", &container.Spec{Command: []string{"sh", "-c", "echo up; read -r _"}, StreamStdin: true, Request: grant.Resources{CPU: 100, Memory: small}})
+	c.hear("task", "up")
+	var carrier string
+	for _, pid := range sure(c.Batch().Leaf("c-task").Processes()) {
+		if file, _ := os.Readlink(fmt.Sprint("/proc/", pid, "/fd/", sandbox.InputFD)); strings.HasPrefix(file, "socket:") {
+			carrier = file
+		}
+	}
+	holds := func(pid int) bool {
+		return slices.ContainsFunc(sure(filepath.Glob(fmt.Sprint("/proc/", pid, "/fd/*"))), func(fd string) bool {
+			file, err := os.Readlink(fd)
+			return err == nil && file == carrier
 		})
 	}
-	for _, id := range readersOfInput {
-		c.hear(id, "up")
+	linuxtest.Eventually(t, "its agent holds it", func() bool { return holds(c.agent.Process.Pid) })
+	c.stop(syscall.SIGKILL)
+	if !slices.ContainsFunc(c.holders(), holds) {
+		t.Error("its holder does not hold it")
 	}
-	kill()
-	linuxtest.Eventually(c.t, "all are killed", func() bool { return !slices.ContainsFunc(readersOfInput, c.running) })
-	if said := sure(os.ReadFile(c.File("said"))); len(said) > 0 {
-		c.t.Errorf("they said %q", said)
-	}
-}
-
-func TestACommandWithNoHolderSeesNoEndOfItsInputAsTheAgentKillsIt(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 2)
-	c.expectNoEndOfInput(func() {
-		c.killHolders()
-		c.with(func() { c.send(&link.Order{Stops: readersOfInput}) })
-	})
-}
-
-func TestACommandWithNoAgentSeesNoEndOfItsInputAsTheKeeperKillsIt(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 2)
-	c.lease = grant.Lease{Hold: 5 * time.Second, Expiry: 10 * time.Second}
-	c.expectNoEndOfInput(func() { c.stop(syscall.SIGKILL) })
+	c.launch()
+	linuxtest.Eventually(t, "the next agent holds it", func() bool { return holds(c.agent.Process.Pid) })
 }

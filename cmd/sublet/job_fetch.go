@@ -49,7 +49,7 @@ func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.SetLimit(readers)
 	unfinished := r.mayFail
-	var saved atomic.Int64
+	var saved, partly atomic.Int64
 	for i := 0; i < len(r.tasks) && ctx.Err() == nil; i++ {
 		t := &r.tasks[i]
 		if !t.State.Final() {
@@ -58,9 +58,11 @@ func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
 		outputs, err := fetchedAs(queue.OutputsOf(r.job.GetOutputs(), uint64(t.ID-t.Job.ID)))
 		clash = cmp.Or(clash, err)
 		saving.Go(func() error {
-			whole, err := c.saveTask(ctx, r, t, outputs)
-			if whole {
+			files, err := c.saveTask(ctx, r, t, outputs)
+			if files == len(outputs) {
 				saved.Add(1)
+			} else if files > 0 {
+				partly.Add(1)
 			}
 			return err
 		})
@@ -70,7 +72,11 @@ func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
 	if n := c.setAside.Load(); n > 0 {
 		notify(fmt.Sprintf("%d older files stood in the place of missing ones, and are now in %s", n, filepath.Join(c.To, staleFolder)))
 	}
-	fmt.Printf("saved the output of %d of %d tasks in %s\n", saved.Load(), len(r.tasks), c.To)
+	parts := ""
+	if n := partly.Load(); n > 0 {
+		parts = fmt.Sprintf(", and a part of that of %d,", n)
+	}
+	fmt.Printf("saved the output of %d of %d tasks%s in %s\n", saved.Load(), len(r.tasks), parts, c.To)
 	if unfinished > 0 {
 		failures = append(failures, fmt.Errorf("%d have not finished; see 'sublet job wait %d'", unfinished, c.Job))
 	}
@@ -91,25 +97,24 @@ func fetchedAs(files []string) (outputs map[string]container.Output, clash error
 	return outputs, clash
 }
 
-func (c *jobFetchCmd) saveTask(ctx context.Context, r *jobReader, t *queue.Task, outputs map[string]container.Output) (whole bool, _ error) {
-	whole = true
+func (c *jobFetchCmd) saveTask(ctx context.Context, r *jobReader, t *queue.Task, outputs map[string]container.Output) (saved int, _ error) {
 	for suffix, output := range outputs {
 		name := strconv.FormatUint(uint64(t.ID-t.Job.ID), 10) + suffix
 		if t.State.Final() && t.Last != "" {
 			err := writeWhole(filepath.Join(c.To, name), func(w io.Writer) error { return r.copy(ctx, w, t, output) })
 			if err == nil {
+				saved++
 				continue
 			}
 			if err := r.report(ctx, t, err); err != nil {
-				return false, err
+				return saved, err
 			}
 		}
-		whole = false
 		if err := c.moveAside(name); err != nil {
-			return false, err
+			return saved, err
 		}
 	}
-	return whole, nil
+	return saved, nil
 }
 
 func (c *jobFetchCmd) moveAside(name string) error {

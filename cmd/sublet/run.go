@@ -145,6 +145,10 @@ func (c *runCmd) Run(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return abandon(ctx, remote, id)
 	}
+	// An old scheduler that was down at first may have come back, and run the task before any input was written.
+	if stream != nil && task.State == queue.Succeeded && errors.Is(checkStreaming(ctx, &remote.Inputs), errOldScheduler) {
+		return exitError{Code: exitNotRun, Err: fmt.Errorf("task %d may have run without its input: %w", id, errOldScheduler)}
+	}
 	return exitOf(id, &task, errors.Join(err, saveOutputs(ctx, &remote.Logs, &task, saveAs)))
 }
 

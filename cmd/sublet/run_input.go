@@ -30,9 +30,15 @@ const (
 	// inputGrace is how long run waits for a pipe to end before it submits. Input that is whole by then, and fits, goes in
 	// the spec, where it needs neither this process nor a node that can stream.
 	inputGrace = 20 * time.Millisecond
+	// standbyWait is what a scheduler that is down adds to each check of them all.
+	standbyWait = 150 * time.Millisecond
 )
 
-var errDetachedPipe = errors.New("--detach: standard input has data; add --stdin - to send it with the task, or -n to leave it unread")
+var (
+	errDetachedPipe = errors.New("--detach: standard input has data; add --stdin - to send it with the task, or -n to leave it unread")
+	errOldScheduler = errors.New("standard input is still open or too large for a spec, and a scheduler is too old to stream it; " +
+		"upgrade them all, or add -n if the task needs no input")
+)
 
 // inputError is why a task can't be given its input. It has not been given an end of that either.
 type inputError struct{ error }
@@ -144,17 +150,34 @@ func (l lateEnd) Read(buffer []byte) (int, error) {
 	return n, err
 }
 
-// checkStreaming fails for a scheduler of 0.3.0, which would run the task with an empty input.
-func checkStreaming(ctx context.Context, to *client.Inputs) error {
-	_, err := client.Call(ctx, to, subletv1connect.InputServiceClient.WriteInput, new(pb.WriteInputRequest))
-	switch connect.CodeOf(err) {
-	case connect.CodeInvalidArgument, connect.CodeResourceExhausted:
-		return nil
-	case connect.CodeUnimplemented:
-		return errors.New("standard input is still open or too large for a spec, and the scheduler is too old to stream it; upgrade that, or add -n if the task needs no input")
-	default:
-		return fmt.Errorf("submit: %w", err)
+// checkStreaming fails if any scheduler is of 0.3.0. It would run the task with an empty input, and a standby may take over.
+// It waits out a takeover as a submission does, and one that is still silent soon after another has answered is taken to be down.
+func checkStreaming(ctx context.Context, all *client.Inputs) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan error, len(all.Clients))
+	for i := range all.Clients {
+		go func() {
+			one := &client.Inputs{Clients: all.Clients[i : i+1], Patience: all.Patience}
+			_, err := client.Call(ctx, one, subletv1connect.InputServiceClient.WriteInput, new(pb.WriteInputRequest))
+			answers <- err
+		}()
 	}
+	var failures []error
+	for range all.Clients {
+		switch err := <-answers; connect.CodeOf(err) {
+		case connect.CodeInvalidArgument, connect.CodeResourceExhausted: // It has the call.
+			time.AfterFunc(standbyWait, cancel)
+		case connect.CodeUnimplemented:
+			return errOldScheduler
+		default:
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) < len(all.Clients) {
+		return nil
+	}
+	return fmt.Errorf("submit: %w", errors.Join(failures...))
 }
 
 // feedFrom returns a [scheduler.Attachment]'s Feed, which calls giveUp if a container can't have its input.

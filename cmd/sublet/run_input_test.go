@@ -10,36 +10,99 @@ import (
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
+	v1 "sublet.example/sublet/proto/sublet/v1"
+	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
 
-func TestRunSubmitsNothingToASchedulerThatCantStream(t *testing.T) {
+// fakeScheduler runs each task at once, with success. It has no WriteInput, as in 0.3.0, from the nth such call on.
+type fakeScheduler struct {
+	schedulerv1connect.UnimplementedQueueServiceHandler
+	oldFrom           int32
+	writes, submitted atomic.Int32
+}
+
+func (f *fakeScheduler) Submit(context.Context, *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	f.submitted.Add(1)
+	return &pb.SubmitResponse{Ids: []uint64{1}}, nil
+}
+
+func (*fakeScheduler) Wait(context.Context, *pb.WaitRequest) (*pb.WaitResponse, error) {
+	task := queue.Task{State: queue.Succeeded}
+	task.End.Reason = container.Exited
+	return &pb.WaitResponse{Task: task.Message()}, nil
+}
+
+func (f *fakeScheduler) WriteInput(context.Context, *v1.WriteInputRequest) (*v1.WriteInputResponse, error) {
+	if f.writes.Add(1) >= f.oldFrom {
+		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("404"))
+	}
+	return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("id"))
+}
+
+func TestRunWithAStreamFailsIfAnOldSchedulerMayHaveRunItsTask(t *testing.T) {
 	ca := pkitest.New(t)
-	old := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.Contains(r.URL.Path, "Submit") {
-			t.Error("the task was submitted")
-		}
-		http.NotFound(w, r)
-	}))
-	old.Listener = tls.NewListener(old.Listener, ca.Credentials(pki.Scheduler, "old", "default").ServerTLS())
-	old.Start()
-	defer old.Close()
 	open, writer, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer open.Close()
 	defer writer.Close()
-	err = execute(t.Context(), []string{
-		"run", "--certs", ca.Folder(pki.Submitter, "team"), "--scheduler", old.Listener.Addr().String(), "--stdin", fmt.Sprint("/dev/fd/", open.Fd()), "--", "wc",
-	})
-	if exitCode(err) != exitNotRun || !strings.Contains(fmt.Sprint(err), "too old") {
-		t.Error(err)
+	for oldFrom, want := range map[int32]string{1: "125, 0 submitted", 2: "125, 1 submitted", 3: "0, 1 submitted"} {
+		fake, handler := &fakeScheduler{oldFrom: oldFrom}, http.NewServeMux()
+		handler.Handle(schedulerv1connect.NewQueueServiceHandler(fake))
+		handler.Handle(subletv1connect.NewInputServiceHandler(fake))
+		server := httptest.NewUnstartedServer(handler)
+		server.Listener = tls.NewListener(server.Listener, ca.Credentials(pki.Scheduler, "s", "default").ServerTLS())
+		server.Start()
+		err := execute(t.Context(), []string{
+			"run", "--certs", ca.Folder(pki.Submitter, "team"), "--scheduler", server.Listener.Addr().String(), "--stdin", fmt.Sprint("/dev/fd/", open.Fd()), "--", "wc",
+		})
+		server.Close()
+		if got := fmt.Sprintf("%d, %d submitted", exitCode(err), fake.submitted.Load()); got != want {
+			t.Errorf("old from call %d: %s, %v", oldFrom, got, err)
+		}
+	}
+}
+
+// answersLate refuses each write with a code, after a while.
+type answersLate struct {
+	code  connect.Code
+	after time.Duration
+}
+
+func (a answersLate) WriteInput(ctx context.Context, _ *v1.WriteInputRequest) (*v1.WriteInputResponse, error) {
+	if err := mono.Sleep(ctx, a.after); err != nil {
+		return nil, err
+	}
+	return nil, connect.NewError(a.code, errors.New("no"))
+}
+
+func TestAnOldStandbyStopsAStreamAndADeadOneDoesNot(t *testing.T) {
+	for standby, want := range map[answersLate]error{
+		{connect.CodeUnimplemented, standbyWait / 2}: errOldScheduler, {connect.CodeUnavailable, 0}: nil, {connect.CodeUnavailable, time.Hour}: nil,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			all := &client.Inputs{Clients: []subletv1connect.InputServiceClient{answersLate{code: connect.CodeInvalidArgument}, standby}, Patience: time.Minute}
+			began := time.Now()
+			if err := checkStreaming(t.Context(), all); !errors.Is(err, want) || time.Since(began) > standbyWait {
+				t.Errorf("with %+v: %v, after %v", standby, err, time.Since(began))
+			}
+		})
 	}
 }
 

@@ -32,9 +32,8 @@ type child struct {
 	output *bufio.Scanner
 }
 
-func startChild(t *testing.T, wrapper ...string) child {
+func startChild(t *testing.T, argv ...string) child {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // So that no nohup above the test is inherited.
-	argv := append(wrapper, os.Args[0])
 	cmd := exec.CommandContext(t.Context(), argv[0], argv[1:]...)
 	cmd.Env = append(os.Environ(), childVariable+"=1")
 	input, _ := cmd.StdinPipe()
@@ -54,10 +53,10 @@ func (c child) says(t *testing.T, want string) {
 
 // signalUntilDead returns how long the child outlived the first signal, and which signal ended it.
 func (c child) signalUntilDead(first syscall.Signal, later ...syscall.Signal) (time.Duration, syscall.Signal) {
-	began, dead := time.Now(), make(chan error)
+	began, dead := time.Now(), make(chan struct{})
 	_ = c.Process.Signal(first)
 	c.output.Scan()
-	go func() { dead <- c.Wait() }()
+	go func() { _ = c.Wait(); close(dead) }()
 	for {
 		for _, s := range later {
 			_ = c.Process.Signal(s)
@@ -74,7 +73,7 @@ func TestOnlyALaterInterruptCutsTheCleanUpShort(t *testing.T) {
 	for _, first := range []syscall.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP} {
 		t.Run(first.String(), func(t *testing.T) {
 			t.Parallel()
-			c := startChild(t)
+			c := startChild(t, os.Args[0])
 			c.says(t, "ignores SIGHUP: false")
 			lived, by := c.signalUntilDead(first, syscall.SIGHUP, syscall.SIGTERM)
 			if said := c.output.Text(); said != "cleaning up" || lived < sameRequestWithin || by != syscall.SIGTERM {
@@ -85,7 +84,7 @@ func TestOnlyALaterInterruptCutsTheCleanUpShort(t *testing.T) {
 }
 
 func TestNohupStaysInForce(t *testing.T) {
-	c := startChild(t, "nohup")
+	c := startChild(t, "nohup", os.Args[0])
 	c.says(t, "ignores SIGHUP: true")
 	_ = c.Process.Signal(syscall.SIGTERM)
 	c.says(t, "cleaning up")

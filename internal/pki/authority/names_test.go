@@ -122,12 +122,17 @@ func TestNoNameIsGivenTwiceUnderLoadAndFaults(t *testing.T) {
 		}
 	}
 	won := map[string]int{}
+	awaitWinner := func() {
+		c.Await("a machine to enrol", func() bool { return len(winners) > 0 })
+		won[<-winners]++
+	}
 	for round, gate := range gates {
+		c.AwaitOKToStop(round % 3)
 		s = serveAt(t, dir, address, c.Brokers)
 		close(gate)
-		won[<-winners]++
+		awaitWinner()
 		c.Stop(round % 3)
-		won[<-winners]++
+		awaitWinner()
 		s.stop()
 		must(0, os.WriteFile(file, empty, 0o600))
 		c.Restart(round % 3)

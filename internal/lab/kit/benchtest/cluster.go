@@ -164,11 +164,24 @@ func (c *Cluster) Restart(broker int) {
 	}
 }
 
+// AwaitOKToStop waits until the ledger can do without a member. One that has just started needs both others before it counts.
+func (c *Cluster) AwaitOKToStop(broker int) {
+	c.tb.Helper()
+	operator := c.operator()
+	defer operator.Close()
+	c.Await("the ledger to have a member to spare", func() bool { return operator.Status(c.tb.Context()).OKToStop(c.Members[broker].Name) == nil })
+}
+
+func (c *Cluster) operator() *member.Client {
+	operator, err := member.NewClient(member.ClientOptions{Members: c.Members, Credentials: c.CA.Credentials(pki.Operator, "test")})
+	c.must(err)
+	return operator
+}
+
 // Backup returns a backup of the ledger.
 func (c *Cluster) Backup() io.Reader {
 	c.tb.Helper()
-	operator, err := member.NewClient(member.ClientOptions{Members: c.Members, Credentials: c.CA.Credentials(pki.Operator, "test")})
-	c.must(err)
+	operator := c.operator()
 	defer operator.Close()
 	var backup bytes.Buffer
 	c.must(operator.Backup(c.tb.Context(), &backup))

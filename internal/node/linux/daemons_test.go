@@ -94,6 +94,7 @@ open("up", "w").close()`
 func TestALeftoverFailsItsTaskOnlyIfItHasANamedOutputOpenForWriting(t *testing.T) {
 	r := open(t, newNode(t, 2))
 	const fifo, fed = "mkfifo pipe; ", " & exec >pipe; sleep 1000 & echo b; echo a"
+	const stillOpen = container.CauseOutputStillOpen
 	const mapped = `import ctypes, os, time
 fd = os.open("out", os.O_RDWR)
 assert ctypes.CDLL(None).mmap(None, 4, 3, %d, fd, 0) != -1
@@ -106,22 +107,25 @@ ctypes.CDLL(None).pthread_exit(None)`
 	python := func(program string) string { return "echo data >out; /usr/bin/python3 -c '" + program + "' &" }
 	stories := map[container.ID]struct {
 		script, output, listed string
-		open                   bool
+		cause                  container.Cause // Zero for an exit that stands.
 	}{
-		"filter":     {fifo + "{ sort pipe >sorted; cat sorted; } | cat" + fed, "", "sort", false},
-		"unread":     {"seq 1000 | (sleep 1000) &", "", "sleep", false},
-		"ticking":    {"while sleep 1; do echo tick; done &", "", "sh", false},
-		"late":       {"(sleep 1000; echo late) &", "", "sleep", false},
-		"quiet":      {"(sleep 1000; echo late >out)" + quietly + " : >out", "out", "sleep", false},
-		"served":     {daemon("sleep 1000") + "sleep 1000" + quietly, "", "sleep", false},
-		"stream":     {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", "sleep", false},
-		"reader":     {": >out; sleep 1000 3<out &", "out", "sleep", false},
-		"private":    {python(fmt.Sprintf(mapped, unix.MAP_PRIVATE)), "out", "python3", false},
-		"writer":     {"sleep 1000 >out &", "out", "sleep", true},
-		"last":       {"for i in 1 2 3 4 5 6 7 8; do sleep 1000 & done; sleep 1000 >out &", "out", "sleep", true},
-		"link":       {"ln -s /tmp/real out; exec 3>real; " + daemon("sleep 1000; echo late >&3"), "out", "sleep", true},
-		"shared":     {python(fmt.Sprintf(mapped, unix.MAP_SHARED)), "out", "python3", true},
-		"leaderless": {python(leaderless), "out", "python3", true},
+		"filter":     {fifo + "{ sort pipe >sorted; cat sorted; } | cat" + fed, "", "sort", 0},
+		"unread":     {"seq 1000 | (sleep 1000) &", "", "sleep", 0},
+		"ticking":    {"while sleep 1; do echo tick; done &", "", "sh", 0},
+		"late":       {"(sleep 1000; echo late) &", "", "sleep", 0},
+		"quiet":      {"(sleep 1000; echo late >out)" + quietly + " : >out", "out", "sleep", 0},
+		"served":     {daemon("sleep 1000") + "sleep 1000" + quietly, "", "sleep", 0},
+		"stream":     {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", "sleep", 0},
+		"stderr":     {"exec 3>&2; " + daemon("sleep 1000; echo late >&3"), "", "sleep", 0},
+		"session":    {"exec setsid sh -c '(sleep 1000; echo late >>out)" + quietly + " : >out'", "out", "sleep", 0},
+		"unmade":     {daemon("sleep 1000; echo late >out"), "out", "sleep", container.CauseMissingOutput},
+		"reader":     {": >out; sleep 1000 3<out &", "out", "sleep", 0},
+		"private":    {python(fmt.Sprintf(mapped, unix.MAP_PRIVATE)), "out", "python3", 0},
+		"writer":     {"sleep 1000 >out &", "out", "sleep", stillOpen},
+		"last":       {"for i in 1 2 3 4 5 6 7 8; do sleep 1000 & done; sleep 1000 >out &", "out", "sleep", stillOpen},
+		"link":       {"ln -s /tmp/real out; exec 3>real; " + daemon("sleep 1000; echo late >&3"), "out", "sleep", stillOpen},
+		"shared":     {python(fmt.Sprintf(mapped, unix.MAP_SHARED)), "out", "python3", stillOpen},
+		"leaderless": {python(leaderless), "out", "python3", stillOpen},
 	}
 	for id, story := range stories {
 		if _, err := os.Stat("/usr/bin/python3"); err != nil && story.listed == "python3" {
@@ -140,8 +144,11 @@ ctypes.CDLL(None).pthread_exit(None)`
 	for id, story := range stories {
 		end := r.end(id)
 		right := end.Reason == container.Exited && end.ExitCode == 0
-		if story.open {
-			right = end.Reason == container.BadOutput && end.Cause == container.CauseOutputStillOpen && strings.Contains(end.Detail, "the output out ")
+		if story.cause != 0 {
+			right = end.Reason == container.BadOutput && end.Cause == story.cause && strings.Contains(end.Detail, "the output out")
+		}
+		if waited := time.Duration(end.Usage.Ended-end.Usage.Started) * time.Millisecond; waited < 30*time.Second { // A daemon has 5 s.
+			t.Errorf("%s was ended after %v", id, waited)
 		}
 		if !right || !strings.Contains(end.Detail, strconv.Quote(story.listed)) {
 			t.Errorf("%s ended as %+v", id, end)

@@ -12,7 +12,7 @@ const (
 	memorySteps = int(2 * time.Second / history.StepLength)
 	cpuSteps    = int(time.Minute / history.StepLength)
 	cpuFactor   = 3
-	leastSpeed  = 1_000_000 / cpuFactor // In millionths.
+	leastSpeed  = fullSpeed / cpuFactor
 )
 
 // bounds is the state of the over_grant checks that run at each step.
@@ -135,14 +135,7 @@ func (n *Node) checkOverlent(s *history.Step, honoured grant.Resources) {
 	oldest := &w.seconds[w.steps/stepsPerSecond%len(w.seconds)]
 	w.total = sums{w.total.excess.Add(w.second.excess).Sub(oldest.excess), w.total.idle + w.second.idle - oldest.idle, w.total.speed + w.second.speed - oldest.speed}
 	*oldest, w.second = w.second, sums{}
-	// A container makes no progress in its first step, so its minute starts after that.
-	running, speed := n.lives.running, w.total.speed/int64(stepsPerMinute)
-	whole := w.steps >= stepsPerMinute
-	starved := whole && speed < leastSpeed && len(running) > 0 && s.At-running[0].startedAt >= time.Minute+history.StepLength
-	if n.overcommits() {
-		n.countSecond(s.At, oldest.idle/grant.MilliCPU(stepsPerSecond), starved)
-	}
-	if !whole {
+	if w.steps < stepsPerMinute {
 		return
 	}
 	excess := w.total.excess
@@ -151,10 +144,15 @@ func (n *Node) checkOverlent(s *history.Step, honoured grant.Resources) {
 	if w.overlent.rises(!mean.Fits(n.capacity.Scale(1.0 / overlentShare))) {
 		n.violate(Overlent, s.At, "over the last minute the honoured target averaged %v more than may be lent", mean.Max(grant.Resources{}))
 	}
-	if w.starved.rises(starved && n.owesThird()) {
-		n.starved(s.At, "over the last minute %q got %.3f of its request", running[0].id, float64(speed)/1e6)
+	if n.overcommits() { // The third is then a guard, which checkShares counts.
+		return
 	}
-	if !starved && n.owesThird() {
+	// A container makes no progress in its first step, so its minute starts after that.
+	running, speed := n.lives.running, w.total.speed/int64(stepsPerMinute)
+	if w.starved.rises(speed < leastSpeed && len(running) > 0 && s.At-running[0].startedAt >= time.Minute+history.StepLength) {
+		n.violate(Overlent, s.At, "over the last minute %q got %.3f of its request", running[0].id, float64(speed)/1e6)
+	}
+	if !w.starved {
 		n.checkPausedGetTheirThird(s.At)
 	}
 }

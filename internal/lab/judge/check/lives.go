@@ -46,6 +46,7 @@ type life struct {
 	excused   bool          // Stopped in time after a pause.
 	pastLease latch
 	pauses    *pauses // Nil if it was never paused.
+	share     *share  // Nil unless the pool overcommits.
 
 	changedAt  time.Duration // When it was acknowledged, started or went, whichever was last.
 	reportedAt time.Duration
@@ -90,7 +91,10 @@ func (n *Node) started(e *history.Event) {
 	}
 	n.lives.running = append(n.lives.running, l)
 	n.grant.allocated = n.grant.allocated.Add(l.size)
-	n.checkOvercommit(e)
+	if n.overcommits() {
+		l.share = new(share)
+		n.checkOvercommit(e)
+	}
 }
 
 func (n *Node) died(e *history.Event) {

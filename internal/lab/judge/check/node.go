@@ -23,8 +23,8 @@ type Node struct {
 	// OnSpell, if set, is told of each restore spell as it ends.
 	OnSpell func(r Resource, end, length time.Duration)
 	// In a pool that overcommits CPU, OnStarved is told of each container that gets under a third of its request over a minute in
-	// which the node was calm. OnHeld is told each second how long the oldest container has been held under its third.
-	// OnSqueezedStart is told of each start on a node whose containers had been under their thirds for 2 s.
+	// which the node was calm, but for spikes. OnHeld is told each second the longest that a container has been held under its
+	// third. OnSqueezedStart is told of each start beside work that had been short of its third for 2 s.
 	OnSqueezedStart func(at time.Duration)
 	OnStarved       func(at time.Duration)
 	OnHeld          func(at, length time.Duration)
@@ -70,7 +70,7 @@ func (n *Node) Step(s *history.Step) {
 		n.steps++
 	}
 	honoured := n.Honoured(s.At)
-	n.overcommit.step(s, len(n.lives.running) > 0)
+	n.stepOvercommit(s)
 	n.checkRestore(s)
 	n.checkWithinGrant(s)
 	n.checkAmountFitsMachine(s, honoured)
@@ -171,7 +171,7 @@ func (n *Node) changed(e *history.Event) {
 		n.grant.linked, n.grant.leaseStart = false, never
 	}
 	if n.condition != history.Healthy {
-		n.minute, n.overcommit.calmSeconds = minuteWindow{}, 0
+		n.minute = minuteWindow{}
 		n.forgetPauses()
 	}
 }

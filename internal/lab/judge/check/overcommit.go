@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -12,17 +13,19 @@ const (
 	overcommitTimes, overcommitPer = 5, 2
 	// reactionSteps is how long a node may take to close its grant, as it has for any demand.
 	reactionSteps = int(RestoreWithin / history.StepLength)
-	// starvedBefore is how long a container must get nothing, for a minute to show under a third. It counts as held since then.
-	starvedBefore = 40 * time.Second
 )
 
-// overcommit is the state of the checks for a pool that overcommits CPU.
+// overcommit is the state of the checks for a pool that overcommits CPU. Unlike the minuteWindow, it runs on while the
+// agent is down, or each restart would give the node's containers a new patience.
 type overcommit struct {
-	idle        [reactionSteps]grant.MilliCPU // In each of the last steps.
-	steps       int
-	slowSteps   int // Those in a row in which the containers got under a third of their requests.
-	calmSeconds int // Those in a row in which services used under two thirds of the node.
-	heldSeconds int // Those in a row that ended a minute with under a third.
+	steps  int
+	idle   [reactionSteps]grant.MilliCPU // In each of the last steps.
+	speeds [2 * reactionSteps]int64      // Likewise, in millionths, with the newest last.
+	// Steps in a row in which the node had containers, and in which they got under a third of their requests.
+	occupiedSteps, slowSteps int
+
+	secondIdle grant.MilliCPU // The sum over this second's steps.
+	agentDown  bool           // In any of them.
 }
 
 // Calm reports whether services that leave so much idle use under two thirds of the node.
@@ -38,49 +41,60 @@ func (n *Node) MayLend(idle grant.MilliCPU) grant.MilliCPU {
 
 func (n *Node) overcommits() bool { return n.run.Sharing.Overcommits() }
 
-func (o *overcommit) step(s *history.Step, occupied bool) {
+func (n *Node) stepOvercommit(s *history.Step) {
+	if !n.overcommits() {
+		return
+	}
+	o, speed, occupied := &n.overcommit, millionths(s.Speed), len(n.lives.running) > 0
 	o.idle[o.steps%reactionSteps] = s.Idle.CPU
-	o.steps++
-	lasted(&o.slowSteps, occupied && millionths(s.Speed) < leastSpeed, 0)
+	copy(o.speeds[:], o.speeds[1:])
+	o.speeds[len(o.speeds)-1] = speed
+	lasted(&o.occupiedSteps, occupied, 0)
+	lasted(&o.slowSteps, occupied && speed < leastSpeed, 0)
+	for _, l := range n.lives.running {
+		l.share.step(speed, l.pauses.until(s.At))
+	}
+	o.secondIdle += s.Idle.CPU
+	o.agentDown = o.agentDown || n.condition != history.Healthy
+	if o.steps++; o.steps%stepsPerSecond == 0 {
+		n.checkShares(s.At, !o.agentDown && n.Calm(o.secondIdle/grant.MilliCPU(stepsPerSecond)))
+		o.secondIdle, o.agentDown = 0, false
+	}
+}
+
+// checkShares ends a second, in which the node's containers were owed a third of their requests or nothing.
+func (n *Node) checkShares(at time.Duration, owed bool) {
+	var longest time.Duration
+	for _, l := range n.lives.running {
+		l.share.endSecond(owed)
+		if l.share.starved.rises(l.share.shortWhenOwed()) && n.OnStarved != nil {
+			n.OnStarved(at)
+		}
+		longest = max(longest, l.share.held)
+	}
+	if longest > 0 && n.OnHeld != nil {
+		n.OnHeld(at, longest)
+	}
 }
 
 // checkOvercommit fires overlent for a start that no moment of the last 2 s had room for. It comes after the start is counted.
 func (n *Node) checkOvercommit(e *history.Event) {
 	o := &n.overcommit
-	if !n.overcommits() || o.steps < reactionSteps {
+	if o.steps < reactionSteps {
 		return
 	}
-	var idle grant.MilliCPU
-	for _, then := range o.idle {
-		idle = max(idle, then)
-	}
-	if allocated := n.grant.allocated.CPU; allocated > n.MayLend(idle) {
+	if idle, allocated := slices.Max(o.idle[:]), n.grant.allocated.CPU; allocated > n.MayLend(idle) {
 		n.violate(Overlent, e.At, "%q took allocations to %v cores, and at most %v had been idle for 2 s", e.ID, allocated, idle)
 	}
-	if o.slowSteps > reactionSteps && n.OnSqueezedStart != nil {
+	if n.squeezed() && n.OnSqueezedStart != nil {
 		n.OnSqueezedStart(e.At)
 	}
 }
 
-// countSecond takes the mean idle CPU of a second, and whether the minute that it ends was under a third for the node's containers.
-func (n *Node) countSecond(at time.Duration, idle grant.MilliCPU, starved bool) {
+// squeezed reports whether admitted work is short of its third, and the node has had the time to see that. The means are
+// there so that one fast step does not excuse the 2 s after it.
+func (n *Node) squeezed() bool {
 	o := &n.overcommit
-	lasted(&o.calmSeconds, n.Calm(idle), 0)
-	if lasted(&o.heldSeconds, starved, 0); starved && n.OnHeld != nil {
-		n.OnHeld(at, min(starvedBefore+time.Duration(o.heldSeconds)*time.Second, at-n.lives.running[0].startedAt))
-	}
-}
-
-// owesThird reports whether each container was owed a third of its request over the whole of the last minute.
-func (n *Node) owesThird() bool {
-	return !n.overcommits() || n.overcommit.calmSeconds >= stepsPerMinute/stepsPerSecond
-}
-
-// starved records a container that did not get what it was owed. That breaks a promise only where CPU is not overcommitted.
-func (n *Node) starved(at time.Duration, format string, args ...any) {
-	if !n.overcommits() {
-		n.violate(Overlent, at, format, args...)
-	} else if n.OnStarved != nil {
-		n.OnStarved(at)
-	}
+	slowOnAverage := o.occupiedSteps >= len(o.speeds) && underAThird(o.speeds[:reactionSteps]) && underAThird(o.speeds[reactionSteps:])
+	return o.slowSteps > reactionSteps || slowOnAverage || slices.ContainsFunc(n.lives.running, func(l *life) bool { return l.share.stillHeld() })
 }

@@ -57,16 +57,16 @@ func TestAContainerMayWaitOnlyWhileTheServicesAreBusy(t *testing.T) {
 		want waits
 	}{
 		"a third":               {func(s *story) { slowed(s, calm, 0.34, 3*time.Minute) }, waits{}},
-		"less on a calm node":   {func(s *story) { slowed(s, calm, 0.33, 61*sec) }, waits{starved: 1, held: 41 * sec}},
-		"nothing on a busy one": {func(s *story) { slowed(s, busy, 0, 5*time.Minute) }, waits{held: 280 * sec}},
+		"less on a calm node":   {func(s *story) { slowed(s, calm, 0.33, 61*sec) }, waits{starved: 1, held: 60 * sec}},
+		"nothing on a busy one": {func(s *story) { slowed(s, busy, 0, 5*time.Minute) }, waits{held: 299 * sec}},
 		"a third again after the surge": {func(s *story) {
 			slowed(s, busy, 0, 2*time.Minute)
 			slowed(s, calm, 1, 2*time.Minute)
-		}, waits{held: 119 * sec}},
+		}, waits{held: 138 * sec}},
 		"still too little after it": {func(s *story) {
 			slowed(s, busy, 0, time.Minute)
 			slowed(s, calm, 0.3, time.Minute)
-		}, waits{starved: 1, held: 100 * sec}},
+		}, waits{starved: 1, held: 119 * sec}},
 		"a start beside work that waits": {func(s *story) {
 			slowed(s, busy, 0.3, 2*sec)
 			s.start("in time", small)

@@ -12,6 +12,7 @@ type pauses struct {
 	now    bool
 	since  time.Duration // Up to when this pause has been counted.
 	inStep time.Duration
+	ever   time.Duration // In the container's whole life.
 	// missed is in millionths, for each second of the node's minuteWindow.
 	missed  [60]int64
 	total   int64
@@ -43,9 +44,20 @@ func (n *Node) endPauses(l *life) {
 
 func (p *pauses) countTo(at time.Duration) {
 	if p.now {
-		p.inStep += at - p.since
+		p.inStep, p.ever = p.inStep+at-p.since, p.ever+at-p.since
 	}
 	p.since = at
+}
+
+// until returns for how long a container has been paused in all. One that never was has nil pauses.
+func (p *pauses) until(at time.Duration) time.Duration {
+	if p == nil {
+		return 0
+	}
+	if p.now {
+		return p.ever + at - p.since
+	}
+	return p.ever
 }
 
 // countPauses takes the given step of the minute. A container that was paused for part of it is taken to have
@@ -67,16 +79,16 @@ func (n *Node) countPauses(s *history.Step, step int) {
 // forgetPauses starts each container's minute again, with the node's.
 func (n *Node) forgetPauses() {
 	for _, l := range n.lives.paused {
-		*l.pauses = pauses{now: l.pauses.now, since: l.pauses.since}
+		*l.pauses = pauses{now: l.pauses.now, since: l.pauses.since, ever: l.pauses.ever}
 	}
 }
 
-// checkPausedGetTheirThird records each container whose pauses left it under a third of its request.
+// checkPausedGetTheirThird fires overlent for each container whose pauses left it under a third of its request.
 func (n *Node) checkPausedGetTheirThird(at time.Duration) {
 	for _, l := range n.lives.paused {
 		speed := (n.minute.total.speed - l.pauses.total) / int64(stepsPerMinute)
 		if l.pauses.starved.rises(speed < leastSpeed && at-l.startedAt >= time.Minute+history.StepLength) {
-			n.starved(at, "over the last minute %q got %.3f of its request, with its pauses", l.id, float64(speed)/1e6)
+			n.violate(Overlent, at, "over the last minute %q got %.3f of its request, with its pauses", l.id, float64(speed)/1e6)
 		}
 	}
 }

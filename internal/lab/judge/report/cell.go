@@ -78,6 +78,7 @@ const (
 	placingGap
 	calmSlowdown
 	held
+	turnaround
 	measures
 )
 

@@ -21,6 +21,7 @@ type Figures struct {
 	SqueezedStarts     int64   `json:"starts_when_squeezed"`
 	LongestHeld        float64 `json:"longest_held_s"`
 	QueueWait          Time    `json:"queue_wait"`
+	Turnaround         Time    `json:"turnaround"`
 	KillsPerNodeHour   float64 `json:"kills_per_node_hour"`
 
 	Containers        Containers       `json:"containers"`
@@ -99,6 +100,10 @@ func wholeRun(run *history.Run, row []cell, nodes int) Figures {
 	withTail.merge(&row[len(row)-1])
 	f := figuresOf(run, &scored, &withTail, nodes, run.Duration-run.Warmup)
 	f.SLOMissWorstMinute = worst
+	// These stand for violations, so the warm-up counts too. A container that starves from then on is counted only then.
+	f.StarvedWhenCalm += row[0].Counts[starvedWhenCalm]
+	f.SqueezedStarts += row[0].Counts[squeezedStarts]
+	f.LongestHeld = max(f.LongestHeld, timeOf(&row[0].Measures[held]).Max/1000)
 	f.Containers.Acknowledged += alive(row[:1]) // So that it is the sum of the other three.
 	return f
 }
@@ -127,7 +132,7 @@ func figuresOf(run *history.Run, scored, all *cell, nodes int, span time.Duratio
 		HarvestOverCeiling: ratio(useful, n(ceilingCPU)), Rework: ratio(n(lostWork), n(lostWork)+n(usefulWork)),
 		Slowdown: ratiosOf(&m[slowdown]), CalmSlowdown: ratiosOf(&m[calmSlowdown]),
 		StarvedWhenCalm: all.Counts[starvedWhenCalm], SqueezedStarts: all.Counts[squeezedStarts], LongestHeld: timeOf(&m[held]).Max / 1000,
-		QueueWait: timeOf(&m[queueWait]), KillsPerNodeHour: ratio(reclaimed(scored), nodeHours),
+		QueueWait: timeOf(&m[queueWait]), Turnaround: timeOf(&m[turnaround]), KillsPerNodeHour: ratio(reclaimed(scored), nodeHours),
 		ProbesRefused: all.Counts[probesRefused], FinishedPerSecond: ratio(n(endedBy+counter(container.Exited)), span.Seconds()),
 		Restore:    Restore{timeOf(&m[restoreCPU]), timeOf(&m[restoreMemory])},
 		ShrinkSeen: timeOf(&m[shrinkSeen]), LendSeen: timeOf(&m[lendSeen]), Place: timeOf(&m[place]),

@@ -216,6 +216,7 @@ func (n *nodeJudge) died(e *history.Event) {
 	}
 	c, work := n.running[i], usefulWork
 	n.running = slices.Delete(n.running, i, i+1)
+	c.pause(false, n.pace)
 	n.count(endedBy+counter(e.Reason%reasonSlots), e.At, 1)
 	if e.Reason == container.Exited {
 		n.point.Finished++
@@ -242,8 +243,18 @@ func (n *nodeJudge) account(c *runningContainer, at, progress time.Duration, wor
 		n.observeSlowdown(slowdown, float64(wall)*c.request.Cores()/float64(max(progress, 1)))
 	}
 	if time.Duration(c.calm.steps)*history.StepLength >= slowdownAfter {
-		n.observeSlowdown(calmSlowdown, float64(c.calm.steps)/c.calm.pace)
+		n.observeSlowdown(calmSlowdown, float64(c.calm.steps)/c.calmProgress(n.pace, progress))
 	}
+}
+
+// calmProgress returns how many steps at full speed the container had in its calm time. The node's speed is a mean over its
+// containers, so it only says which part of the container's own progress that was.
+func (c *runningContainer) calmProgress(pace float64, progress time.Duration) float64 {
+	if c.calm.pace == 0 {
+		return 0
+	}
+	part := c.calm.pace / max(c.calm.pace, pace-c.pace-c.missed)
+	return part * float64(max(progress, 1)) / c.request.Cores() / float64(history.StepLength)
 }
 
 func (n *nodeJudge) observeSlowdown(m measure, ratio float64) {

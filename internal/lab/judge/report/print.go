@@ -119,6 +119,7 @@ func (r *Report) timeTable() table {
 	row("kill_seen", r.KillSeen)
 	row("place", r.Place)
 	row("queue_wait", r.QueueWait)
+	row("turnaround", r.Turnaround)
 	return t
 }
 

@@ -82,7 +82,7 @@ func TestSummaryVersion1StillOpens(t *testing.T) {
 	s, err := LoadSummary(path)
 	must(t, err)
 	got, want := s.Report(), judged(busy)
-	want.CalmSlowdown = Ratios{} // That version did not count it.
+	want.CalmSlowdown, want.Turnaround = Ratios{}, Time{} // That version did not count them.
 	equal(t, "the figures", got.Figures, want.Figures)
 }
 

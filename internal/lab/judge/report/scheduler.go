@@ -23,6 +23,8 @@ type schedulerJudge struct {
 	requests map[container.ID]request
 	nodes    []placing
 
+	turnarounds turnarounds
+
 	first, last history.Event // Readings of the brokers, after the warm-up.
 	peakMemory  grant.Bytes
 }
@@ -66,6 +68,7 @@ func newSchedulerJudge(run *history.Run) *schedulerJudge {
 	s := &schedulerJudge{
 		run: run, periods: periodsOf(run), check: check.NewFleet(run), cells: newSummary(run).data.Cells,
 		sizes: map[grant.Resources]*sizeCell{}, tasks: map[string]task{}, requests: map[container.ID]request{},
+		turnarounds: newTurnarounds(),
 	}
 	for group, g := range run.Groups {
 		s.nodes = append(s.nodes, slices.Repeat([]placing{{group: group, since: none, idleFrom: none, longest: none}}, g.Nodes)...)
@@ -87,6 +90,9 @@ func (s *schedulerJudge) scored(at time.Duration) bool {
 
 func (s *schedulerJudge) event(e *history.Event) {
 	s.check.Event(e)
+	if took, succeeded := s.turnarounds.event(e); succeeded {
+		s.cell(e.Node, e.At).observe(turnaround, took)
+	}
 	switch e.Kind {
 	case history.Arrived:
 		s.arrived(e)
@@ -203,6 +209,9 @@ func (s *schedulerJudge) endGap(node int32, asked, at time.Duration) {
 func (s *schedulerJudge) finish(d *summaryData) {
 	for _, t := range s.tasks {
 		s.waited(t, s.cell(history.NoNode, history.Forever), d.End)
+	}
+	for _, arrived := range s.turnarounds.arrived {
+		s.cell(history.NoNode, history.Forever).observe(turnaround, d.End-arrived)
 	}
 	for _, r := range s.requests {
 		if !r.probe {

@@ -19,7 +19,6 @@ fleet:
         cpu:    {points: [[0s, 0.45], [50s, 0.45], [50s100ms, 0.85], [80s, 0.85], [81s, 0.45], [120s, 0.45], [130s, 0.88]], noise: {sd: 0.02, period: 5s}}
         memory: {points: [[0s, 0.4], [60s, 0.4], [66s, 0.95], [80s, 0.95], [81s, 0.4], [120s, 0.4], [135s, 0.95]]}
 batch:
-  threads_per_core: 1   # What a real run gives each task, so that the simulated machine counts threads too.
   per_hour: backlog
   tasks:
     - {share: 0.7, cpu: 1, memory: 2Gi, median: 8s,  sigma: 0.7, max: 1m}

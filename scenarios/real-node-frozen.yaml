@@ -19,7 +19,6 @@ fleet:
         cpu:    {points: [[0s, 0.45], [50s, 0.45], [50s100ms, 0.85], [80s, 0.85], [81s, 0.45], [122s, 0.45], [122s100ms, 0.85]]}
         memory: {points: [[0s, 0.3], [60s, 0.3], [62s, 0.95], [80s, 0.95], [81s, 0.3], [124s, 0.3], [126s, 0.95]]}
 batch:
-  threads_per_core: 1   # What a real run gives each task, so that the simulated machine counts threads too.
   per_hour: backlog
   tasks:
     - {share: 0.7, cpu: 0.5, memory: 768Mi, median: 8s,  sigma: 0.7, max: 1m}

@@ -98,7 +98,7 @@ brokers: 1
 fleet:
   - {name: a, nodes: 21, cpu: 8, memory: 32Gi, services: [{name: s, replicas: 1, cpu_request: 2, memory_request: 8Gi,
      p99_target: 40ms, cpu: {points: [[0s, 0.5]]}, memory: {points: [[0s, 0.5]]}}]}
-batch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 1Gi, median: 500ms, sigma: 0.5, max: 1s}]}
+batch: {threads_per_core: 0, sweep_cost: 0.6, per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 1Gi, median: 500ms, sigma: 0.5, max: 1s}]}
 faults: [{at: 3s, do: kill, target: leader, for: 1s}]
 `
 	port, err := reserve.Ports(9)

@@ -21,6 +21,8 @@ fleet:
       - {name: web, replicas: 1, cpu_request: 16, memory_request: 48Gi, p99_target: 40ms,
          cpu: {points: [[0s, 0.45], [30s, 0.45], [31s, 0.9]]}, memory: {points: [[0s, 0.4]]}}
 batch:
+  threads_per_core: 0
+  sweep_cost: 0.6
   per_hour: backlog
   tasks: [{share: 1, cpu: 1, memory: 1Gi, median: 10s, sigma: 0.5, max: 20s}]
 `

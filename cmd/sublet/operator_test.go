@@ -29,7 +29,7 @@ duration: 1h
 fleet:
   - {name: web, nodes: 20, cpu: 32, memory: 128Gi, services: [{name: search, replicas: 2, cpu_request: 10,
      memory_request: 32Gi, p99_target: 40ms, cpu: {points: [[0s, 0.5]]}, memory: {points: [[0s, 0.5]]}}]}
-batch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1s, sigma: 0, max: 1s}]}
+batch: {threads_per_core: 0, sweep_cost: 0.6, per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1s, sigma: 0, max: 1s}]}
 `
 
 // operated is a cluster of three brokers, twenty nodes and a scheduler, with the environment of its operator.

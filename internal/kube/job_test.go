@@ -44,7 +44,7 @@ func surgingFleet(nodes int) string {
   - {name: %s, nodes: %d, cpu: 32, memory: 128Gi, services: [{name: %[1]s, replicas: 3, cpu_request: 10.5, memory_request: 38Gi,
      p99_target: 40ms, cpu: {points: [[0s, 0.46]%[3]s]}, memory: {points: [[0s, 0.5]%[4]s]}}]}`
 	return "name: surges\nduration: 1h\nfleet:" + fmt.Sprintf(group, "checkout", nodes/2, cpu, memory) + fmt.Sprintf(group, "search", nodes/2, "", "") +
-		"\nbatch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1s, sigma: 0, max: 1s}]}\n"
+		"\nbatch: {threads_per_core: 0, sweep_cost: 0.6, per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1s, sigma: 0, max: 1s}]}\n"
 }
 
 func TestAJobCompletesAcrossASurgeAFailoverAndACrashOfTheAdapter(t *testing.T) {

@@ -42,6 +42,8 @@ fleet:
         cpu:    {points: [[0s, 0.4]]}
         memory: {points: [[0s, 0.5]]}
 batch:
+  threads_per_core: 0   # The simplest machine, on which the first minute shows lending and reclaiming plainly.
+  sweep_cost: 0.6
   per_hour: backlog
   tasks:
     - {share: 0.75, cpu: 1, memory: 2Gi, median: 10s, sigma: 0.7, max: 1m}

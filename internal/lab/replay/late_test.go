@@ -32,7 +32,7 @@ func TestSurgesThatRestoredLateNowPass(t *testing.T) {
 		for _, trial := range trials {
 			t.Run(fmt.Sprint(trial.Seed), func(t *testing.T) {
 				t.Parallel()
-				if _, err := trial.Run(t.Context(), Options{}); err != nil {
+				if err := trial.runOnBothMachines(t); err != nil {
 					t.Errorf("%s: %v", bug, err)
 				}
 			})
@@ -41,7 +41,7 @@ func TestSurgesThatRestoredLateNowPass(t *testing.T) {
 }
 
 func TestNoiseThatAnEmptyMachineShowedDoesNotKeepAGrantTooLarge(t *testing.T) {
-	if _, err := DrawSurge(9900443).Hostile().Run(t.Context(), Options{}); err != nil {
+	if err := DrawSurge(9900443).Hostile().runOnBothMachines(t); err != nil {
 		t.Error(err)
 	}
 }

@@ -41,8 +41,8 @@ func TestAServiceThatLeavesUnderThreePercentIdleCatchesUpInTime(t *testing.T) {
 }
 
 func TestAServiceThatTakesMemoryFasterThanAssumedCatchesUpInTime(t *testing.T) {
-	if _, err := largeNode("110s", `work: 1ms, cpu: {points: [[0s, 0.3], [90s, 0.3], [90.1s, 0.97]], max: 1},
-         memory: {points: [[0s, 0.2], [90s, 0.2], [90.001s, 1]]}`).Run(t.Context(), Options{}); err != nil {
+	if err := largeNode("110s", `work: 1ms, cpu: {points: [[0s, 0.3], [90s, 0.3], [90.1s, 0.97]], max: 1},
+         memory: {points: [[0s, 0.2], [90s, 0.2], [90.001s, 1]]}`).runOnBothMachines(t); err != nil {
 		t.Error(err)
 	}
 }
@@ -73,7 +73,15 @@ func TestAWipedNodeLendsAgainSoonAfterTheLastFault(t *testing.T) {
 
 func TestTheEnvelopeAloneKeepsThePromisesUnderAHostilePlanner(t *testing.T) {
 	for seed, broken := range map[uint64]string{12200043: "^restore on spikes-", 12200887: "^restore on jump-"} {
-		_, err := DrawSurge(seed).Hostile().Run(t.Context(), Options{})
+		_, err := DrawSurge(seed).Hostile().onKinderMachine().Run(t.Context(), Options{})
 		knownbug.Shows(t, "hostile-planner-breaks-through", broken, err)
 	}
+}
+
+func TestVictimsWithSmallPagesAreGoneBeforeTheLeaseHasFaded(t *testing.T) {
+	if _, err := Draw(3408770).onKinderMachine().Run(t.Context(), Options{}); err != nil {
+		t.Errorf("with pages that were made huge: %v", err)
+	}
+	_, err := Draw(3408770).Run(t.Context(), Options{})
+	knownbug.Shows(t, "victims-outlast-the-fade", "^over_grant on ", err)
 }

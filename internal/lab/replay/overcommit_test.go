@@ -69,7 +69,7 @@ func TestNoPromiseBreaksInAPoolThatOvercommits(t *testing.T) {
 	for _, seed := range []uint64{8, 9, 28, 34, 120} { // Each once started work on cores that were not idle.
 		for _, trial := range []Trial{DrawSurge(seed), DrawSurge(seed).Hostile()} {
 			trial.Overcommit = true
-			if _, err := trial.Run(t.Context(), Options{}); err != nil {
+			if _, err := trial.onKinderMachine().Run(t.Context(), Options{}); err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
 		}

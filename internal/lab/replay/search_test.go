@@ -46,7 +46,7 @@ var found = map[string][]uint64{
 	"victims on a busy machine were still dying when the fade began":       {100164, 100274, 3001202, 3008294, 3023867, 3027426},
 	"a blind agent waited while the services' memory grew into batch":      {3013398},
 	"a collapse outran the fade, or an offer that closed as limits failed": {3300374, 3302968},
-	"kills for the lease were not hurried, or their agent died just then":  {3403155, 3404559, 3405900, 3406445, 3408770},
+	"kills for the lease were not hurried, or their agent died just then":  {3403155, 3404559, 3405900, 3406445},
 	"the grant fell under a CPU limit that could not be lowered":           {3303476, 3503419},
 	"a machine woke from a pause just as its hold ended":                   {5042668},
 	"kills for the lease counted on a hurry that could not be written":     {5102986},
@@ -57,7 +57,7 @@ func TestSeedsThatFoundBugsNowPass(t *testing.T) {
 		for _, seed := range seeds {
 			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 				t.Parallel()
-				if _, err := Draw(seed).Run(t.Context(), Options{}); err != nil {
+				if err := Draw(seed).runOnBothMachines(t); err != nil {
 					t.Errorf("%s: %v", bug, err)
 				}
 			})

@@ -22,7 +22,13 @@ type Batch struct {
 	// ThreadsPerCore is a task's threads for each core of its request. Zero means that the simulated machine lets a
 	// task use any idle core, and that a real task has one.
 	ThreadsPerCore int
+	// SweepCost is the core-seconds that the simulated machine charges for making a GiB of a task's memory huge.
+	SweepCost float64
 }
+
+// defaultSweepCost is the most that a GiB has cost the sweepers of a real run, on a virtual machine whose host had first to back
+// each huge page. The least is 0.8, but with that the simulated harvest is well above a kernel's: see journal/simulator-defaults.md.
+const defaultSweepCost = 4.6
 
 // BacklogPerNode is the length of a backlog's queue, for each node.
 const BacklogPerNode = 2

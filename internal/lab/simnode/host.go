@@ -94,7 +94,8 @@ func (m *Machine) Start(id container.ID, spec *container.Spec) error {
 	})
 	b.lives = append(b.lives, life{
 		timer: m.now + startUp, runTime: runTime.Seconds(), written: written{started: m.At(), ended: Never},
-		pages: pages{collapsible: scenario.HugeShare(spec)}, denial: denial{countedAt: m.now, odometer: b.odometer},
+		pages:  pages{collapsible: scenario.HugeShare(spec), sweepCost: m.fleet.scenario.Batch.SweepCost},
+		denial: denial{countedAt: m.now, odometer: b.odometer},
 	})
 	m.tap.Started(m.At(), id, spec.Request)
 	m.boundOne(len(b.list)-1, host.ContainerLimits{High: m.limits.High})

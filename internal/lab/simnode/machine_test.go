@@ -38,6 +38,7 @@ func (r *rig) Step(s *history.Step) {
 	r.steps = append(r.steps, c)
 }
 
+// testScenario counts no threads, so that a container runs at a speed that is easy to reckon with.
 func testScenario(t testing.TB, service string) *scenario.Scenario {
 	t.Helper()
 	s, err := scenario.Parse("test", fmt.Appendf(nil, `
@@ -45,7 +46,7 @@ name: test
 duration: 1h
 counters: smooth
 fleet: [{name: n, nodes: 1, cpu: 8, memory: 16Gi, services: [{name: s, p99_target: 40ms, %s}]}]
-batch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1m}]}
+batch: {threads_per_core: 0, sweep_cost: 0.6, per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1m}]}
 faults: [{at: 1s, do: rollback, target: agents, by: 1m}]`, service))
 	if err != nil {
 		t.Fatal(err)
@@ -203,6 +204,22 @@ func TestUnservedWorkIsCarriedOn(t *testing.T) {
 	if p99 := r.steps[19].Seconds[0].P99; p99 < 125*ms {
 		t.Errorf("p99 %v is less than the wait behind the carried work", p99)
 	}
+}
+
+func TestThreadsAreCountedAndSweepsAreDearByDefault(t *testing.T) {
+	s, err := scenario.Parse("test", []byte(`{name: test, duration: 1h, counters: smooth,
+fleet: [{name: n, nodes: 1, cpu: 8, memory: 16Gi, services: [{name: s, p99_target: 40ms, cpu_request: 8, memory_request: 16Gi, cpu: {points: [[0s, 0.5]]}, memory: {points: [[0s, 0]]}}]}],
+batch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1m}]}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := rigOf(s)
+	r.start("a", 1, 4, time.Hour, "--huge=1")
+	_ = r.Enforce(host.Limits{Resources: grant.Resources{CPU: 4 * grant.Core}, Containers: []host.ContainerLimits{{ID: "a", Collapse: true}}})
+	r.runTo(10 * time.Second)
+	const gaps = 0.55
+	near(t, "the speed", float64(r.steps[99].Speed), gaps, 0.01)
+	near(t, "huge GiB", r.Containers()[0].Huge.GiB(), 10*gaps/4.6, 0.02)
 }
 
 func TestAThreadGetsLittleMoreThanItsCoresGaps(t *testing.T) {

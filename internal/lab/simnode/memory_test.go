@@ -97,7 +97,7 @@ func TestMemoryTurnsHugeOnlyWhileItIsCollapsedInsideTheLimit(t *testing.T) {
 	if k := r.Containers()[0]; k.Huge != 0 || k.Collapsed {
 		t.Errorf("with no collapse: %+v", k)
 	}
-	const cost = 3*collapseCost + scanCost
+	const cost = 3*0.6 + scanCost
 	_ = r.Enforce(host.Limits{Resources: grant.Resources{CPU: grant.Core}, Containers: []host.ContainerLimits{{ID: "a", Collapse: true}}})
 	r.runTo(time.Second + duration(cost))
 	near(t, "huge GiB halfway, on half a core", r.Containers()[0].Huge.GiB(), 1.5, 1e-6)

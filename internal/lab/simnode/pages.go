@@ -11,7 +11,6 @@ const (
 	freeSmallCost     = 0.17 // For one victim,
 	freeContendedCost = 0.4  // and for contendedAt or more at once.
 	contendedAt       = 8
-	collapseCost      = 0.6
 	scanCost          = 0.02 // Finding that it can't be collapsed.
 )
 
@@ -26,6 +25,7 @@ func smallCost(victims float64) float64 {
 type pages struct {
 	held, huge  float64
 	collapsible float64 // The share of held that can become huge.
+	sweepCost   float64 // Core-seconds for each GiB that does.
 	unswept     float64 // Core-seconds until a collapse has been over all of it.
 }
 
@@ -33,7 +33,7 @@ type pages struct {
 func (p *pages) grow(to float64) {
 	p.held = to
 	goal := p.collapsible * to
-	p.unswept = ((goal-p.huge)*collapseCost + (to-goal)*scanCost) / gib
+	p.unswept = ((goal-p.huge)*p.sweepCost + (to-goal)*scanCost) / gib
 }
 
 func (p *pages) sweep(coreSeconds float64) {

@@ -125,5 +125,5 @@ fleet:
   - {name: a, nodes: 3, cpu: 32, memory: 128Gi, services: &web [{name: web, cpu_request: 20, memory_request: 64Gi,
      p99_target: 40ms, cpu: {points: [[0s, 0.5]]}, memory: {points: [[0s, 0.5]]}}]}
   - {name: b, nodes: 3, cpu: 32, memory: 128Gi, services: *web}
-batch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1s, sigma: 0, max: 1s}]}
+batch: {threads_per_core: 0, sweep_cost: 0.6, per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1s, sigma: 0, max: 1s}]}
 `

@@ -72,6 +72,10 @@ func TestNoPromiseBreaksInAPoolThatOvercommits(t *testing.T) {
 			if _, err := trial.onKinderMachine().Run(t.Context(), Options{}); err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
+			// Patience is the planner's to keep, so a hostile one may pause a container for good.
+			if r, err := trial.Run(t.Context(), Options{}); err != nil && (!trial.hostile || r == nil || r.Err() != nil) {
+				t.Errorf("seed %d, on the default machine: %v", seed, err)
+			}
 		}
 	}
 }

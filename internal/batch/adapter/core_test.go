@@ -262,6 +262,9 @@ func (w *world) disturb(mayLose bool) bool {
 }
 
 func TestNoPodStartsTwiceOrIsLeftWithoutAnEnd(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this is bulk work on one goroutine")
+	}
 	stages := map[stage]int{}
 	for seed := range uint64(300) {
 		w := newWorld(t, seed)

@@ -170,6 +170,9 @@ func (w *world) snapshot() (restore func()) {
 }
 
 func TestNoPodStartsTwiceAcrossRestoresOfEtcd(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this is bulk work on one goroutine")
+	}
 	for seed := range uint64(200) {
 		w := newWorld(t, seed)
 		restore := w.snapshot()

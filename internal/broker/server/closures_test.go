@@ -25,6 +25,9 @@ func (c *cluster) closures(u *user) (all []string) {
 }
 
 func TestTheStopSwitchWorksWithAFullPolicyAnd20000DrainedNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector, decoding so large a policy takes most of quorumWithin")
+	}
 	c := newCluster(t, 1)
 	c.addNodes(1, nil, c.brokers[0])
 	s, operator, ctx := c.schedule(c.brokers[0]), c.as(c.brokers[0], pki.Operator), t.Context()

@@ -21,6 +21,9 @@ import (
 )
 
 func TestKeysAreKeptForADayHoweverManyTasksEnd(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this is bulk work on one goroutine")
+	}
 	s := must(Open(nil, t.TempDir(), slog.New(slog.DiscardHandler)))
 	defer s.db.Close()
 	next := queue.TaskID(1)
@@ -113,6 +116,9 @@ func TestATeamGetsItsRoomBackAsItsOutputIsForgotten(t *testing.T) {
 }
 
 func TestAnEntryOfOverTwoGiBIsReadAndNeverWritten(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this is bulk work on one goroutine")
+	}
 	part := &pb.Change{Teams: new(pb.Teams), Progress: &pb.Progress{ReadCursor: strings.Repeat("x", 1<<20)}}
 	data := must(proto.Marshal(&pb.Entry{Sequence: 7, Change: part}))
 	const parts = 2<<10 + 1 // Messages in a row are read as one.

@@ -85,3 +85,8 @@ func TestVictimsWithSmallPagesAreGoneBeforeTheLeaseHasFaded(t *testing.T) {
 	_, err := Draw(3408770).Run(t.Context(), Options{})
 	knownbug.Shows(t, "victims-outlast-the-fade", "^over_grant on ", err)
 }
+
+func TestSweepsKeepWithinTheGrantOfAnAgentThatHasJustRestarted(t *testing.T) {
+	_, err := Draw(3414846).Run(t.Context(), Options{})
+	knownbug.Shows(t, "sweeps-outlast-the-grant", "^over_grant on .* batch used", err)
+}

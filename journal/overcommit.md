@@ -62,8 +62,13 @@ so that it can go on placing what is known to be cheap, and gather room for what
   the containers are behind a speed of 0.4, and acts at 2.2 s.
 - Kills for patience that began one round ahead for each container ended 4 to 8 s late. They begin four rounds sooner.
 
+- The first build learned only while batch might use 80% of the idle cores. Beside three services with no targets, the quota leaves it less than that on 8 cores, so on a kernel the
+  offer never rose, and a quarter of the idle CPU was never offered. It now compares batch's use with what its limit allows. In a trace of one noisy run the offer reached the node's cores in 5 s.
+  What it then lost was memory's: containers paused at their lines, and all of them killed as the rush began.
+
 ## Open
 
 - On a real kernel the count of a container's waiting starts again with each agent.
+- A hostile planner can pause a container for good, since the envelope keeps no patience.
 - Patience is the pool's. A task can't ask for its own, and `explain` does not say who is waiting.
 - An offer that closes in each dip makes a reversal. Under 20 an hour needs a door that closes without a new version.

@@ -79,3 +79,31 @@ func TestNoPromiseBreaksInAPoolThatOvercommits(t *testing.T) {
 		}
 	}
 }
+
+// With no probe, the quota leaves unlike services much of the idle CPU. What it does allow must still be filled.
+func TestTheOfferRisesUnderAQuotaToo(t *testing.T) {
+	r, err := Trial{Overcommit: true, Scenario: `name: unprobed
+seed: 1
+duration: 5m
+warmup: 1m
+fleet:
+  - name: web
+    nodes: 2
+    cpu: 8
+    memory: 32Gi
+    probe: false
+    services:
+      - {name: fast, cpu_request: 1, memory_request: 8Gi, p99_target: 20ms, work: 1ms, cpu: {points: [[0s, 0.5]]}, memory: {points: [[0s, 0.5]]}}
+      - {name: slow, cpu_request: 7, memory_request: 8Gi, p99_target: 400ms, cpu: {points: [[0s, 0.5]]}, memory: {points: [[0s, 0.5]]}}
+batch:
+  per_hour: backlog
+  tasks:
+    - {share: 1, cpu: 1, memory: 64Mi, median: 30s, sigma: 0.3, max: 2m}
+`}.Run(t.Context(), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Harvest < 0.6 {
+		t.Errorf("the harvest is %.2f", r.Harvest)
+	}
+}

@@ -50,11 +50,11 @@ func (f *filler) eachSecond(m *second, idle, available, most float64, b batch) {
 	f.offer = f.damper.pass(f.offer, next, b.held.cpu, m.capacity)
 }
 
-// learn takes nothing from room that no task took, or that batch's limit left.
+// learn takes nothing from room that no task took, or that batch's limit kept from it.
 func (f *filler) learn(m *second, b batch) {
 	const fade = 0.01
-	idle := m.capacity - m.used
-	if idle <= 0 || b.held.cpu == 0 || m.available < 0.8*idle {
+	idle := min(m.capacity-m.used, m.available)
+	if idle <= 0 || b.held.cpu == 0 {
 		return
 	}
 	taken := f.offer-b.held.cpu < max(2*b.size.cpu, f.offer/8)

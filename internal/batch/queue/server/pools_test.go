@@ -42,7 +42,7 @@ func TestAPoolFillsItsTotalAndAsksForNoMore(t *testing.T) {
 		})
 		return known
 	})
-	tooLarge := &container.Spec{Command: []string{"work"}, Request: grant.Resources{CPU: 4 * grant.Core, Memory: grant.GiB}}
+	tooLarge := &container.Spec{Command: []string{"work"}, Args: []string{"--run-ms=3600000"}, Request: grant.Resources{CPU: 4 * grant.Core, Memory: grant.GiB}}
 	if _, err := s.Submit(t.Context(), anyone, []queue.Submission{{Spec: tooLarge}}); err != nil {
 		t.Fatal(err)
 	}

@@ -37,6 +37,9 @@ func StoppableContainerd(t *testing.T, without ...string) (socket string, kill f
 	if err != nil {
 		t.Skip("this test needs containerd:", err)
 	}
+	if os.Geteuid() != 0 {
+		t.Skip("this test needs root, for containerd")
+	}
 	dir, err := os.MkdirTemp("", "ctd") //nolint:usetesting // A socket's path must be short.
 	if err != nil {
 		t.Fatal(err)

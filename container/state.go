@@ -131,9 +131,7 @@ type End struct {
 	// SmallPages is the least [grant.Outlook.SmallPages] of a node on which it is worth starting again. It is zero unless its
 	// memory was slow to free, and its node could not have held it even alone.
 	SmallPages grant.Bytes `json:",omitempty"`
-	// SmallRoom is the [grant.Outlook.SmallRoom] that all of its request would take.
-	SmallRoom grant.Bytes `json:",omitempty"`
-	Usage     Usage       `json:",omitzero"`
+	Usage      Usage       `json:",omitzero"`
 }
 
 // NotWritten is in the error for a named file that a container did not leave, and in none for output that is lost.

@@ -39,8 +39,6 @@ type Outlook struct {
 	// SmallPages is the most that one container could now hold there, alone, in memory that can't turn huge. One that needs more
 	// would be killed. It is zero if the node does not say.
 	SmallPages Bytes
-	// SmallRoom is how much of that is free now, beside the containers that are there.
-	SmallRoom Bytes
 }
 
 // Grant is what a batch scheduler may use on one node.

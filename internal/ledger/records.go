@@ -33,7 +33,6 @@ type record struct {
 type remarks struct {
 	detail          string
 	smallPages      grant.Bytes
-	smallRoom       grant.Bytes
 	cause           container.Cause
 	leftMessage     bool
 	savesCheckpoint bool
@@ -54,7 +53,7 @@ func (r *record) epoch() grant.Epoch {
 
 func (r *record) setEnd(e container.End) {
 	r.reason, r.exit, r.usage, r.flag = e.Reason, e.ExitCode, e.Usage, r.flag || e.OutputOnNode
-	if more := (remarks{e.Detail, e.SmallPages, e.SmallRoom, e.Cause, e.LeftMessage, e.SavesCheckpoint}); more != (remarks{}) {
+	if more := (remarks{e.Detail, e.SmallPages, e.Cause, e.LeftMessage, e.SavesCheckpoint}); more != (remarks{}) {
 		r.remarks = new(more)
 	}
 }
@@ -66,7 +65,6 @@ func (r *record) public(pools []Pool) container.Record {
 		End: container.End{Reason: r.reason, ExitCode: r.exit, Usage: r.usage, OutputOnNode: r.flag && r.state.Final()},
 	}
 	if more := r.remarks; more != nil {
-		out.End.SmallRoom = more.smallRoom
 		out.End.Detail, out.End.SmallPages, out.End.Cause = more.detail, more.smallPages, more.cause
 		out.End.LeftMessage, out.End.SavesCheckpoint = more.leftMessage, more.savesCheckpoint
 	}

@@ -14,9 +14,7 @@ import (
 // such lane costs the placements that must pass it, so a caller may also keep a part to itself, and use [Constraint.Find].
 type Constraint struct {
 	session.Needs
-	// SmallRoom is how much of a node's free room for small pages the task takes. It may claim a node that has too little.
-	SmallRoom grant.Bytes
-	Refusers  *Refusers // Optional. They may change between the Placer's calls.
+	Refusers *Refusers // Optional. They may change between the Placer's calls.
 }
 
 // Allows reports whether a task can use a node.
@@ -68,11 +66,6 @@ func (l *lane) shuns(n *node) bool {
 	return l.Constraint != Constraint{} && n.Node != nil && !l.Allows(n.Node)
 }
 
-// lacks reports whether a node has too little room for their small pages at present.
-func (l *lane) lacks(n *node) bool { return n.Outlook.SmallRoom != 0 && l.SmallRoom > n.smallRoom }
-
-func (l *lane) passes(n *node) bool { return l.shuns(n) || l.lacks(n) }
-
 // shunsOlder reports whether they can use no node of an older release.
 func (l *lane) shunsOlder() bool { return l.Level >= grant.CurrentLevel }
 
@@ -100,11 +93,11 @@ func (p *Placer[T]) passOver(l *lane, found []*node) []*node {
 	if len(found) == 0 {
 		return nil
 	}
-	if found = slices.DeleteFunc(found, l.passes); len(found) > 0 {
+	if found = slices.DeleteFunc(found, l.shuns); len(found) > 0 {
 		return found
 	}
 	for _, n := range p.nodes {
-		if n.claim == nil && l.Request.Fits(n.Free) && !l.passes(n) {
+		if n.claim == nil && l.Request.Fits(n.Free) && !l.shuns(n) {
 			return append(found, n)
 		}
 	}

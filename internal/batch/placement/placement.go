@@ -57,9 +57,6 @@ type node struct {
 	tookAt    mono.Time       // When it last took a task.
 	exempt    bool            // A claim on it got nowhere, so it can't be claimed until it has taken a task.
 
-	smallRoom  grant.Bytes // Of the outlook, less what was placed since.
-	smallUntil mono.Time   // Until then the outlook may not show the last such task.
-
 	losses losses
 	usual  grant.Resources // The mean request of its latest tasks, by how long they run.
 	weight float64         // Of that mean, in seconds.
@@ -71,9 +68,6 @@ func (n *node) held() grant.Resources { return n.Target.Sub(n.Free) }
 // took notes a task of a lane.
 func (n *node) took(now mono.Time, l *lane) {
 	seconds := max(1, l.runTime.expected().Seconds())
-	if l.SmallRoom > 0 {
-		n.smallRoom, n.smallUntil = max(0, n.smallRoom-l.SmallRoom), now.Add(3*time.Second)
-	}
 	n.weight = 0.85*n.weight + seconds
 	n.usual = n.usual.Add(l.Request.Sub(n.usual).Scale(seconds / n.weight))
 	n.Free, n.exempt, n.tookAt, n.lapsed = n.Free.Sub(l.Request), false, now, nil
@@ -211,10 +205,6 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 	}
 	n := p.nodes[index]
 	grew := !room.Free.Fits(n.Free)
-	if now >= n.smallUntil || room.Outlook.SmallRoom < n.smallRoom {
-		grew = grew || room.Outlook.SmallRoom > n.smallRoom
-		n.smallRoom = room.Outlook.SmallRoom
-	}
 	if room.isOlder() != n.older {
 		p.indexOf(n).remove(n)
 		n.older, grew = !n.older, true

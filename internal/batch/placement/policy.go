@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knob"
 )
 
 const (
@@ -30,8 +29,6 @@ const (
 	// claimPatience is how long a claimed node may go without the end of a task before another is tried.
 	claimPatience = 10 * time.Minute
 )
-
-var gather = knob.Get("gather", 0) > 0
 
 // lasting returns how much of a node's target should stay for as long as a task of the lane is likely to run.
 // This is the one place where run times meet the outlook.
@@ -102,7 +99,7 @@ func (p *Placer[T]) laneOf(t *team, n *node, claim *lane) *lane {
 	switch {
 	case claim == nil || behind != nil && behind.Priority > claim.Priority:
 		return behind
-	case claim.Request.Fits(free) && !claim.lacks(n):
+	case claim.Request.Fits(free):
 		return claim
 	}
 	return nil
@@ -181,18 +178,12 @@ func (n *node) owes(l, next *lane, lean, slack float64) bool {
 	if overdue == 0 || !l.Request.Fits(n.Target) || l.shuns(n) {
 		return false
 	}
-	if l.lacks(n) && !gather {
-		return false
-	}
-	if l.Priority == next.Priority && !l.lacks(n) && !l.Request.Fits(n.Free) && copies(n.usual, l.Request) >= likeShare {
+	if l.Priority == next.Priority && !l.Request.Fits(n.Free) && copies(n.usual, l.Request) >= likeShare {
 		return false // Its free room is only a remainder, which a claim would keep empty for good.
 	}
 	// A claim leaves a node's free room idle until the task fits. So the further a node is from that, the fewer
 	// claims a lane may already have for it to be worth claiming.
 	near, choosy := min(1, copies(n.Free, l.Request)), choosiness
-	if l.lacks(n) {
-		near = min(near, max(0.1, float64(n.smallRoom)/float64(l.SmallRoom)))
-	}
 	if lean <= 0 {
 		choosy /= 1 + urgency*max(0, float64(cutoff-l.head.number)/slack)
 	}

@@ -42,11 +42,6 @@ func (c *Core) retryKilled(now mono.Time, t *task) {
 		}
 		wait, t.nextBackoff = retry.Backoff(t.End, ran, t.nextBackoff)
 	}
-	if t.smallRoom > 0 {
-		if wait = 0; c.fitsNowhere(now, t) {
-			wait = lookAgain
-		}
-	}
 	c.note(t)
 	c.runAgain(now, t)
 	if wait > 0 {

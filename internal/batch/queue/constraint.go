@@ -9,15 +9,10 @@ import (
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knob"
 	"sublet.example/sublet/internal/batch/placement"
 	"sublet.example/sublet/internal/batch/retry"
 	"sublet.example/sublet/mono"
 )
-
-var escalate = knob.Get("esc", 0)
-
-var useRoom = knob.Get("room", 0) > 0
 
 // lookAgain is how often a task that no node can hold is looked at.
 const lookAgain = 5 * time.Second
@@ -26,9 +21,6 @@ const lookAgain = 5 * time.Second
 // Its need of small pages changes with the fleet and with time, so that is checked only at its start: see nodeFor.
 func (t *task) constraint() placement.Constraint {
 	constraint := placement.Constraint{Needs: session.Needs{Level: t.level}}
-	if t.tries != nil && t.smallRoom > 0 {
-		constraint.SmallRoom, constraint.SmallPages = t.smallRoom, t.smallRoom
-	}
 	if r := t.refusedBy(); r != nil {
 		constraint.Refusers = &r.Refusers
 	}
@@ -58,20 +50,12 @@ func (c *Core) mostSmallPages(now mono.Time) grant.Bytes {
 // learnNeed takes in the last end, and reports whether that showed the task to need more small pages than was known.
 func (t *task) learnNeed() bool {
 	known := t.smallPages
-	if grain := 256 * grant.MiB; useRoom && t.End.SmallRoom > t.smallRoom {
-		t.smallRoom, known = (t.End.SmallRoom+grain-1)/grain*grain, -1
-	} else if escalate > 0 && t.smallRoom > 0 && t.End.Cause.SlowToFree() {
-		t.smallRoom = (min(t.shape.Request.Memory, grant.Bytes(escalate*float64(t.smallRoom))) + grain - 1) / grain * grain
-	}
 	t.smallPages = max(known, t.End.SmallPages)
 	return t.smallPages > known
 }
 
 // need returns the small pages that a node must be able to hold, for the task to be sent there.
 func (c *Core) need(now mono.Time, t *task) grant.Bytes {
-	if t.tries != nil && t.smallRoom > 0 {
-		return t.smallRoom
-	}
 	if t.tries == nil || t.unheldAt != 0 && now.Sub(t.unheldAt) >= retry.SmallPagesLife {
 		return 0
 	}

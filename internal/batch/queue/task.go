@@ -123,11 +123,10 @@ type tries struct {
 	startedAt  mono.Time   // Zero unless this Core saw the present container start.
 	nodeIndex  int         // Of the present container, if startedAt is set.
 	smallPages grant.Bytes // The most that a node has said that it needs of those.
-	smallRoom  grant.Bytes
-	unheldAt   mono.Time // Since when no node with room could hold them.
-	requests   uint32    // Made by this Core.
-	refusers   *refusers // The nodes that don't allow its image or user, unless its job has them.
-	started    bool      // Some container of it was acknowledged.
+	unheldAt   mono.Time   // Since when no node with room could hold them.
+	requests   uint32      // Made by this Core.
+	refusers   *refusers   // The nodes that don't allow its image or user, unless its job has them.
+	started    bool        // Some container of it was acknowledged.
 }
 
 // wholeSize is that of its spec, with the part that its job holds.

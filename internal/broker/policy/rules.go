@@ -154,7 +154,6 @@ func (r *Rules) Outlook(n NodeRule, capacity grant.Resources, o grant.Outlook) g
 		TenMinutes: r.ahead[1].apply(capacity, o.TenMinutes),
 		Hour:       r.ahead[2].apply(capacity, o.Hour),
 		SmallPages: o.SmallPages,
-		SmallRoom:  o.SmallRoom,
 	}
 }
 

@@ -147,7 +147,6 @@ func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch
 	m := &p.second
 	used := load{m.demand, p.bounds.Used.GiB()}
 	p.waiting.eachSecond(s.Capacity.Memory)
-	p.waiting.measure(s.At, containers, p.bounds, d)
 	d.Usage.Requested = p.meter.learn(s)
 	p.habits.add(s, m, used.memory, b)
 	p.planCPU(s.At, containers, b, d)

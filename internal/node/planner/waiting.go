@@ -9,7 +9,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knob"
 	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
@@ -53,7 +52,6 @@ type waiting struct {
 	shares map[container.ID]float64 // See sampling.
 	pauses map[container.ID]pause
 
-	fits      grant.Bytes // See measure.
 	held      grant.Bytes // See holdBack.
 	heldUntil mono.Time
 
@@ -61,7 +59,6 @@ type waiting struct {
 	occupiedAt, loadedAt mono.Time
 
 	judgedAt mono.Time
-	killedAt mono.Time
 	evicted  int       // Since the last cheap container.
 	cheapAt  mono.Time // When that was started.
 	exitAt   mono.Time // When a container last ended by itself.
@@ -74,7 +71,7 @@ type pause struct {
 }
 
 func newWaiting() waiting {
-	return waiting{most: unbounded, fits: unbounded, shares: map[container.ID]float64{}, pauses: map[container.ID]pause{}, evicted: allCostly}
+	return waiting{most: unbounded, shares: map[container.ID]float64{}, pauses: map[container.ID]pause{}, evicted: allCostly}
 }
 
 // step fills in d's evictions. running says that batch has CPU to collapse with.
@@ -90,9 +87,6 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 			}
 		case k.Phase >= host.Dying:
 			delete(w.pauses, k.ID)
-			if k.End.Reason == container.ReclaimedMemory {
-				w.killedAt = now
-			}
 			if delete(w.shares, k.ID); k.End.Reason == container.Exited {
 				w.exitAt = max(w.exitAt, k.Since)
 			}
@@ -222,7 +216,7 @@ func (w *waiting) hopeless(now mono.Time, k *host.Container, containers []host.C
 	behind := func(other *host.Container) bool {
 		return other.Started > k.Started && (other.Paused || !other.Collapsed)
 	}
-	return age >= paced && age*huge*gib > k.Huge.GiB()*min(slower*forAGiB*gib, longest) || !e.Fits(containers, k, huge, behind)
+	return age >= paced && age*huge*gib > k.Huge.GiB()*min(forAGiB*gib, longest) || !e.Fits(containers, k, huge, behind)
 }
 
 // evict gives up on a paused container, unless one of a lower priority, or one that has done far less, can make room for it.
@@ -257,9 +251,6 @@ func (w *waiting) tooSlowToFree(k *host.Container, containers []host.Container, 
 			end.Cause, remark = container.CauseMightFitAlone, "; it might fit this node alone"
 		}
 	}
-	if huge := hugeShare(k); huge < cheapHuge {
-		end.SmallRoom = envelope.AsSmall(k.Request.Memory, huge)
-	}
 	end.Detail = fmt.Sprintf("it wanted more memory than the node could free in time%s: %v of its %v were huge pages%s; services may claim all but %v",
 		needs, k.Huge, k.Memory, remark, e.Loan.Unrequested)
 	return end
@@ -278,39 +269,9 @@ func (w *waiting) holdBack(now mono.Time, stuck *host.Container, containers []ho
 // offer returns the most memory that is worth offering.
 func (w *waiting) offer(now mono.Time) grant.Bytes {
 	if now < w.heldUntil {
-		return min(w.most, w.held, w.fits)
+		return min(w.most, w.held)
 	}
-	return min(w.most, w.fits)
-}
-
-var (
-	offerHuge  = knob.Get("huge", 0)
-	offerSpare = grant.Bytes(knob.Get("spare", 0)) * grant.MiB
-	pace       = grant.Bytes(knob.Get("pace", 0)) * grant.GiB
-	rise       = grant.Bytes(knob.Get("rise", 0)) * grant.MiB
-	slower     = knob.Get("slow", 1)
-	after      = knob.Get("after", 0)
-	tellRoom   = knob.Get("room", 0) > 0
-)
-
-// measure bounds the offer by what one more cheap container could have, and says how much room is free for small pages.
-func (w *waiting) measure(now mono.Time, containers []host.Container, e *envelope.Envelope, d *Decision) {
-	if after > 0 && (w.killedAt == 0 || now.Sub(w.killedAt).Seconds() > after) {
-		w.fits = unbounded
-	} else if offerHuge > 0 {
-		held := envelope.Total(containers, d.live).Memory
-		room := e.RoomFor(offerHuge, offerSpare, containers, hugeShare)
-		if pace > 0 && held-envelope.Total(containers, func(k *host.Container) grant.Resources { return grant.Resources{Memory: k.Memory} }).Memory > pace {
-			room = 0
-		}
-		if rise > 0 && w.fits != unbounded && held > 0 {
-			room = min(room, max(0, w.fits+rise-held))
-		}
-		w.fits = held + room
-	}
-	if tellRoom {
-		d.Outlook.SmallRoom = max(1, e.RoomFor(0, 0, containers, hugeShare))
-	}
+	return w.most
 }
 
 // shut lowers the offer to what the containers that run hold. While the line moves, one such as k may wait in it.

@@ -74,7 +74,8 @@ func (e *Envelope) Fits(containers []host.Container, k *host.Container, huge flo
 			t.holdings = append(t.holdings, e.Loan.holdings[i])
 		}
 	}
-	t.holdings = append(t.holdings, fullGrown(k.Request.Memory, huge, k.Priority))
+	request := float64(k.Request.Memory)
+	t.holdings = append(t.holdings, holding{memory: request, huge: huge * request, small: (1 - huge) * request, request: request, priority: k.Priority})
 	return t.allows(&t.holdings[len(t.holdings)-1])
 }
 

@@ -23,8 +23,6 @@ type lender struct {
 	filler    filler
 	collapser collapser
 	waiting   waiting
-	admission admission
-	admitted  grant.Bytes // What admission allowed at the last full second.
 	cpu       cpuOffer
 	memory    memoryOffer
 	habits    habits
@@ -34,7 +32,7 @@ type lender struct {
 }
 
 func newLender(bounds *envelope.Envelope, history []byte) *lender {
-	p := &lender{bounds: bounds, meter: meter{workloads: map[string]load{}}, waiting: newWaiting(), admitted: unbounded}
+	p := &lender{bounds: bounds, meter: meter{workloads: map[string]load{}}, waiting: newWaiting()}
 	p.restore(history)
 	return p
 }
@@ -75,7 +73,6 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	}
 	room := p.killAhead(s, containers, d) - bytes(r.unproven.memory)
 	p.waiting.step(s.At, containers, p.bounds, p.bounds.Load.Limit > 0 && p.limiter.limit > 0, d)
-	p.admission.step(s.At, containers)
 	p.collapser.step(containers, &p.bounds.Loan, p.waiting.sampling, d)
 	if fresh {
 		p.eachStep(s.At, r, b, d)
@@ -89,12 +86,9 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	if d.Sharing.Overcommits() {
 		cores = p.filler.offer
 	}
-	d.Offer = grant.Resources{CPU: milli(cores), Memory: p.memory.step(min(room, p.loanOffer(s.At)), grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
+	d.Offer = grant.Resources{CPU: milli(cores), Memory: p.memory.step(min(room, p.waiting.offer(s.At)), grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
 	d.Limits.Memory = p.bounds.Idle
 }
-
-// loanOffer returns the most memory that the loan has room for.
-func (p *lender) loanOffer(now mono.Time) grant.Bytes { return min(p.waiting.offer(now), p.admitted) }
 
 // countDying notes containers that take batch's CPU to give their memory back. A small one comes and goes between steps.
 func (p *lender) countDying(containers []host.Container) {
@@ -153,11 +147,10 @@ func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch
 	m := &p.second
 	used := load{m.demand, p.bounds.Used.GiB()}
 	p.waiting.eachSecond(s.Capacity.Memory)
-	p.admitted = p.admission.most(s.At, containers, p.bounds, d)
 	d.Usage.Requested = p.meter.learn(s)
 	p.habits.add(s, m, used.memory, b)
 	p.planCPU(s.At, containers, b, d)
-	p.memory.eachSecond(s, used.memory, room.GiB(), p.loanOffer(s.At).GiB(), b, &p.habits)
+	p.memory.eachSecond(s, used.memory, room.GiB(), p.waiting.offer(s.At).GiB(), b, &p.habits)
 	d.Usage.Reserve.Memory = p.bounds.Reserve
 	p.forecast.eachSecond(s, used, p.habits.ramp.rate, d)
 	// It falls at once, and rises only by an eighth or more, so that it is seldom sent.
@@ -189,7 +182,7 @@ func (p *lender) bound(s *host.Sample, r *reading, room grant.Bytes) link.Bound 
 		return link.BoundNewService
 	case p.limiter.cautious():
 		return link.BoundLatency
-	case p.loanOffer(s.At) < room-s.Capacity.Memory/loanPart:
+	case p.waiting.offer(s.At) < room-s.Capacity.Memory/loanPart:
 		return link.BoundLoan
 	case p.cpu.heldBack || p.memory.heldBack:
 		return link.BoundHistory

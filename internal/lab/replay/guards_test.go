@@ -84,7 +84,8 @@ const (
 		"[80s, 0.4], [80100ms, 0.8], [83s, 0.8], [83100ms, 0.4], [110s, 0.4], [110100ms, 0.8], [113s, 0.8], [113100ms, 0.4]]"
 )
 
-// ruleTrial is one node with tasks of one core, whose memory is never what binds.
+// ruleTrial is one node with tasks of one core, whose memory is never what binds. Threads are not counted, so that
+// containers run at just the speed that the rule sets.
 type ruleTrial struct {
 	load, faults             string
 	duration, warmup, length time.Duration // The last is each task's.
@@ -106,6 +107,7 @@ fleet:
     services:
       - {name: web, cpu_request: 16, memory_request: 32Gi, p99_target: 400ms, cpu: {%s}, memory: {points: [[0s, 0.5]]}}
 batch:
+  threads_per_core: 0
   per_hour: %s
   tasks:
     - {share: 1, cpu: 1, memory: 64Mi, median: %v, sigma: 0, max: %[5]v}

@@ -14,11 +14,11 @@ anyway. With memory out of the way, `rush` harvested 0.31 and killed 55% of its 
 | --- | --- |
 | A pool's terms, which travel with each grant and reach the keeper in the watch file. The zero value is the old rule, so a broker of 0.3.0 means that | `grant.Sharing` |
 | The offer rises while over 4% of the idle CPU stays unused, and is zero while containers are squeezed | `planner/fill.go` |
-| Containers wait out a surge. Kills for patience, and for the third on a calm node, are the planner's, so the envelope rations them | `planner/patience.go` |
-| The envelope only bounds the offer, and kills nothing for CPU | `envelope.overcommitted` |
+| Containers wait out a surge. Kills for the third on a calm node are the planner's, so the envelope rations them | `planner/thinner.go` |
+| The envelope bounds the offer, and kills for CPU only when patience is over | `envelope/offer.go`, `envelope/patience.go` |
 | The guards that take the place of `overlent`, the third and `slowdown` | `judge/check/overcommit.go` |
 
-The third and the patience are guards, and not violations, because the planner keeps them: a hostile planner may break them, and no promise. The bound of 2.5 is
+The third is a guard, and not a violation, because the planner keeps it: a hostile planner may break it, and no promise. The bound of 2.5 is
 a violation, since the envelope keeps it.
 
 ## Figures
@@ -60,7 +60,8 @@ so that it can go on placing what is known to be cheap, and gather room for what
   At 2.3 times the lesser of that and the last seconds', less 1.8 deviations, it was 0 of 200.
 - Thinning out a calm node when its minute's mean speed fell under 0.36 came too late: at a load of 66% it took 45 s, and the minute showed 0.31. It now counts how far
   the containers are behind a speed of 0.4, and acts at 2.2 s.
-- Kills for patience that began one round ahead for each container ended 4 to 8 s late. They begin four rounds sooner.
+- Kills for patience were first the planner's too. On a real node at 99%, five containers were still waiting at 215 s of a patience of 120, probably because the envelope puts off a planner's
+  kills for as long as the services are hurt. And a hostile planner paused containers for good. They are now the envelope's, with the rounds that the third had.
 
 - The first build learned only while batch might use 80% of the idle cores. Beside three services with no targets, the quota leaves it less than that on 8 cores, so on a kernel the
   offer never rose, and a quarter of the idle CPU was never offered. It now compares batch's use with what its limit allows. In a trace of one noisy run the offer reached the node's cores in 5 s.
@@ -69,6 +70,5 @@ so that it can go on placing what is known to be cheap, and gather room for what
 ## Open
 
 - On a real kernel the count of a container's waiting starts again with each agent.
-- A hostile planner can pause a container for good, since the envelope keeps no patience.
 - Patience is the pool's. A task can't ask for its own, and `explain` does not say who is waiting.
 - An offer that closes in each dip makes a reversal. Under 20 an hour needs a door that closes without a new version.

@@ -69,12 +69,8 @@ func TestNoPromiseBreaksInAPoolThatOvercommits(t *testing.T) {
 	for _, seed := range []uint64{8, 9, 28, 34, 120} { // Each once started work on cores that were not idle.
 		for _, trial := range []Trial{DrawSurge(seed), DrawSurge(seed).Hostile()} {
 			trial.Overcommit = true
-			if _, err := trial.onKinderMachine().Run(t.Context(), Options{}); err != nil {
+			if err := trial.runOnBothMachines(t); err != nil {
 				t.Errorf("seed %d: %v", seed, err)
-			}
-			// Patience is the planner's to keep, so a hostile one may pause a container for good.
-			if r, err := trial.Run(t.Context(), Options{}); err != nil && (!trial.hostile || r == nil || r.Err() != nil) {
-				t.Errorf("seed %d, on the default machine: %v", seed, err)
 			}
 		}
 	}

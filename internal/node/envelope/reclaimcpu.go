@@ -9,16 +9,24 @@ import (
 	"sublet.example/sublet/internal/node/host"
 )
 
-// starving reports whether a container could end a minute with under a third of its request within so long.
+// starving reports whether a container could end a minute with under a third of its request within so long. Where CPU
+// is overcommitted, it may until its patience is over.
 func (r *reclaim) starving(k *host.Container, ahead time.Duration) bool {
-	return !r.sharing.Overcommits() && k.Denied+ahead > mostDenied && r.now.Sub(k.Started)+ahead > time.Minute-time.Second
+	if r.sharing.Overcommits() {
+		return r.outOfPatience(k, ahead)
+	}
+	return k.Denied+ahead > mostDenied && r.now.Sub(k.Started)+ahead > time.Minute-time.Second
 }
 
 // forStarvation kills those containers.
 func (r *reclaim) forStarvation(ahead time.Duration) {
 	for i := range r.containers {
 		if k := &r.containers[i]; r.starving(k, ahead) && r.stays(k) {
-			r.orders.Add(k, container.ReclaimedCPU, r.cpuReadings("over the last minute it had got only a third of its request"), 0)
+			finding := "over the last minute it had got only a third of its request"
+			if r.sharing.Overcommits() {
+				finding = "it had waited under a third of its request for its patience of " + r.sharing.Patience.String()
+			}
+			r.orders.Add(k, container.ReclaimedCPU, r.cpuReadings(finding), 0)
 		}
 	}
 }

@@ -18,8 +18,8 @@ type lender struct {
 	meter     meter
 	estimate  estimate
 	limiter   limiter
-	squeeze   squeeze  // In a pool that does not overcommit.
-	patience  patience // In one that does.
+	squeeze   squeeze // In a pool that does not overcommit.
+	thinner   thinner // In one that does.
 	filler    filler
 	collapser collapser
 	waiting   waiting
@@ -118,7 +118,7 @@ func (p *lender) eachStep(now mono.Time, r *reading, b batch, d *Decision) {
 	}
 	p.squeeze.step(now, speed, r, available, b.held.cpu)
 	if d.Sharing.Overcommits() {
-		d.Evict = append(d.Evict, p.patience.evict...)
+		d.Evict = append(d.Evict, p.thinner.evict...)
 	} else {
 		d.Evict = append(d.Evict, p.squeeze.young...)
 	}
@@ -170,7 +170,7 @@ func (p *lender) planCPU(now mono.Time, containers []host.Container, b batch, d 
 		p.cpu.eachSecond(now, m, most, b, &p.habits, p.squeeze.dips.frequent(now), memoryFull)
 		return
 	}
-	p.patience.eachSecond(now, containers, m, b, d)
+	p.thinner.eachSecond(now, containers, m, b, d)
 	p.filler.eachSecond(m, p.cpu.level, min(p.habits.available.mean()*1.08, max(p.habits.availableNow, m.available)), most, b)
 }
 

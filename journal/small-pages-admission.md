@@ -3,8 +3,8 @@
 A pool that overcommits kills most of its starts in their first seconds ([overcommit.md](overcommit.md)). Two designs against that were built. **Neither was kept**:
 each kills far fewer and is fairer, and each loses harvest. Both are in the history, each followed by its removal:
 
-- "Try room for small pages as an amount that placement sees" is a prototype of every part below. The variable `X` switches them, and it has no wire format.
-- "Bound an overcommitting node's offer by the room to grow" is the best part alone, with tests. It changes only the node, and only under overcommit.
+- "Try room for small pages as an amount that placement sees" (3c561eb2) is a prototype of every part below. The variable `X` switches them, and it has no wire format.
+- "Bound an overcommitting node's offer by the room to grow" (7a80120c) is the best part alone, with tests. It changes only the node, and only under overcommit.
 
 All figures are simulated, with threads counted: `rush` on 40 nodes, and `hover` on 8 for 40 minutes. Ranges are over two seeds, and sweeps cost 0.8 core-seconds a GiB unless it says 4.6.
 Of the tasks that arrive, 15% are *costly* (12% of their memory turns huge), 20% reach 80%, and the rest are *cheap* (97%). 30% are *big*, of 6 GiB or more.
@@ -69,7 +69,7 @@ The row in bold is the second commit. On seeds 3 and 4, and on other scenarios f
 | `large-tasks` | 0.60 / 0.61 / **0.36** | 78 / 76 / 46% | 12 / 12 / 21% | 6 / 4 / 9% |
 
 In `rush` the kills fall thirteenfold, and reversals rise from 300 to 440 a node-hour. 200 drawn surges broke no promise with it, and nor did 146 hostile ones.
-Two of those (seeds 28 and 105) still had a container an hour after their end, as they do without the bound.
+Two of those (seeds 28 and 105) still had a container an hour after their end, as they did without the bound until the envelope kept patience.
 
 ## Why the bound was not kept
 

@@ -45,11 +45,11 @@ func TestOnlyFinishedWorkIsHarvestAndTheRestIsAccountedFor(t *testing.T) {
 		"early": lived("xz", -4, 4, finished), "across": lived("xz", 5, 25, finished), "late": lived("xz", 31, 33, finished),
 		"killed": lived("xz", 2, 8, killed), "stalled": lived("xz", 22, 35, unfinished),
 	}
-	for id, uses := range map[string]map[time.Duration]float64{
+	for id, uses := range map[string]map[int]float64{
 		"early": {-2: 6, 2: 6}, "across": {6: 8, 15: 4}, "late": {32: 12}, "killed": {3: 5}, "stalled": {25: 3, 32: 1},
 	} {
 		for at, cpu := range uses {
-			all[id].use(&short, at*time.Second, cpu)
+			all[id].use(&short, time.Duration(at)*time.Second, cpu)
 		}
 	}
 	var alone, r Result
@@ -129,9 +129,9 @@ func TestARunIsVoidOnlyForTheHostOrForAMissAlone(t *testing.T) {
 
 func TestABreachIsTheLongestRunOfSlowSecondsAfterTheWarmUp(t *testing.T) {
 	var requests []request
-	for at := time.Duration(-10); at < 35; at++ {
-		requests = append(requests, slices.Repeat([]request{{at * time.Second, time.Millisecond}}, 98)...)
-		last := request{at * time.Second, time.Millisecond}
+	for at := -10; at < 35; at++ {
+		requests = append(requests, slices.Repeat([]request{{time.Duration(at) * time.Second, time.Millisecond}}, 98)...)
+		last := request{time.Duration(at) * time.Second, time.Millisecond}
 		if at < 0 || at >= 11 && at < 14 || at == 15 {
 			last.took = time.Second
 		}

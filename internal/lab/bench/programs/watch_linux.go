@@ -79,11 +79,12 @@ func (w *watcher) used(group cgroup.Group) float64 {
 func (w *watcher) second(ctx context.Context, at time.Duration) (second, error) {
 	s := second{At: int(at / time.Second), Lent: w.readAgent()}
 	var unused Missed
-	for n := range time.Duration(momentsPerSecond) {
-		if err := sleepUntil(ctx, w.origin.Add(at+(n+1)*time.Second/momentsPerSecond)); err != nil {
+	const each = time.Second / momentsPerSecond
+	for n := range momentsPerSecond {
+		if err := sleepUntil(ctx, w.origin.Add(at+time.Duration(n+1)*each)); err != nil {
 			return s, err
 		}
-		m, span, err := w.moment(&s, at+n*time.Second/momentsPerSecond)
+		m, span, err := w.moment(&s, at+time.Duration(n)*each)
 		if err != nil {
 			return s, err
 		}

@@ -42,6 +42,36 @@ Three tests still depend on getting a CPU within seconds, and each failed once w
 `TestAMemberThatReturnsIsNotLeftToABackOff` (5.5 s against 5), `TestAgentsThatAreSlowToMoveAreNotFollowedByOthers` and
 `TestBadJSONNamesTheFieldAndChangesNothing` (in both, the broker lost its ledger). Their limits stand.
 
+## Before 0.4.0
+
+The race detector was new in CI, and about 200 tests were new. Compiled tests were run in several copies on a few of 16 shared cores, whose
+machine had a load of 40 to 130. Every package was also run as `nobody` on two cores. All four finds were the tests' own, and all were older
+than this release.
+
+| test | failed | cause | fix |
+| --- | --- | --- | --- |
+| `TestAnAgentThatIsStoppedDuringALongPullLosesNoContainer` | 2 of 2 without root | It started containerd before anything checked for root. Where containerd is not installed, it was skipped | The helper that starts containerd skips |
+| `TestTheStopSwitchWorksWithAFullPolicyAnd20000DrainedNodes` | 3 of 4 with `-race` | A broker gives a call up once its ticks have gone unanswered for 850 ms. Single steps of this test take about 50 ms of CPU, such as decoding its policy under the broker's lock, and the detector makes such code many times slower | Only the plain run has it |
+| `TestAPoolFillsItsTotalAndAsksForNoMore` | 1 of 4 with `-race` | It polled for six running tasks, but the sixth had no `--run-ms`, so a simulated node failed it at once. This was read, not seen in a log | That task lasts an hour |
+| `TestARefillAtEachEndIsNeverRefusedForRoom` | 1 of 4 with `-race` | A stall makes the scheduler repeat a request. If its container has ended by then, the broker knows the id no more, and holds room for it until the ledger answers. The refill finds that room taken | It allows a refusal for each repeat. Six ordinary runs had no repeat, so there it allows none, as before |
+
+The last did not come back with fewer cores, with the process frozen for up to 4 s at a time, or with slow commits alone. With slow commits
+and repeats that were held up for up to 2 s, each of 12 runs had 19 to 99 refusals, and 63 to 173 repeats. So the mechanism is shown, and
+that it was the one in the failed run is inferred. It costs the node a second's rest after a stall. To avoid it, a broker would have to remember
+ended ids, which was not thought worth the memory.
+
+**What is left.** The broker's tests take `unavailable` for a failure, and a broker says that after 800 ms without its ledger. With `-race`
+and three or four copies on busy cores, `TestAgentsLeaveABrokerThatFallsSilent` and `TestFollowEndsGivesABacklogOnceAndInOrder` each failed
+so once, in 12 runs of the package. Alone on those cores, the second one's slowest commit took 159 ms. CI gives that step cores of its own
+where it can, and the limits stand.
+
+The three tests above that need a CPU passed 30, 48 and 48 times, in twelve processes on six busy cores. `TestTheManual` passed twice, so its
+one failure is still unexplained.
+
+**The time of the race step.** Four tests that loop on one goroutine, and the queue's core, which has none, took most of it and could show no
+race. They are left to the plain run. Fewer seeds under the detector would have shown no race either. Halving `-parallel` for the broker's
+tests took 94 s against 72, and neither run failed, so it was not done.
+
 ## Against the libraries
 
 | library | what was checked | found |

@@ -43,6 +43,14 @@ them: each has over three times the p50 and p99 of Sublet's rule without overcom
 
 I guessed that the 21 were starts beside paused containers. All come from the means: the offer stays open if any one step in 1.2 s was fast.
 
+Those two scenarios were run before threads and dear sweeps became the simulator's default. With them, at a scale of 0.002, the rule breaks more:
+
+| | `calm_slowdown` p99 | `starved_when_calm`: before, after | `starts_when_squeezed`: before, after |
+| --- | --- | --- | --- |
+| `rush`, of 12,116 starts | 1,000 | 126, 129 | 0, 223 |
+| `hover`, of 12,262 | 1,000 | 342, 448 | 0, 1,114 |
+| `agents-stall`, of 202 | 1,000 | 0, 0 | 0, 0 |
+
 ## Without overcommit
 
 18 histories (`rush`, `rush-faults` and `rollout` at a scale of 0.002, under five policies, with up to 352 violations) give the same report from `sublet check` of 0.3.0

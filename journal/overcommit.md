@@ -1,6 +1,7 @@
 # Overcommitting CPU
 
-All figures here are simulated, with threads counted and sweeps at their warm cost, unless they say otherwise.
+All figures here are simulated, with threads counted and sweeps at 0.6 core-seconds a GiB, unless they say otherwise. They predate the [stricter guards](guards-of-overcommit.md).
+[small-pages-admission.md](small-pages-admission.md) has the roofline of memory, and more tries.
 
 ## The problem
 

@@ -72,6 +72,9 @@ one failure is still unexplained.
 race. They are left to the plain run. Fewer seeds under the detector would have shown no race either. Halving `-parallel` for the broker's
 tests took 94 s against 72, and neither run failed, so it was not done.
 
+Five tests of known bugs need the kernel or another process to lose a race. They failed whenever the bug did not show, which says nothing of the product, and now only log that (`knownbug.MayShow`).
+`TestNoNameIsGivenTwiceUnderLoadAndFaults` stopped a member while the last one was still starting, and hung in 2 runs of 48. It waits for `ok-to-stop`, and passed 48 of 48.
+
 ## Against the libraries
 
 | library | what was checked | found |

@@ -17,10 +17,11 @@ func (w *waits) count(now mono.Time, containers []host.Container) {
 		switch _, known := (*w)[k.ID]; {
 		case k.Denied <= mostDenied || k.Phase >= host.Dying:
 			delete(*w, k.ID)
-		case *w == nil:
-			*w = waits{k.ID: now.Add(-k.Denied)}
 		case !known:
-			(*w)[k.ID] = now.Add(-k.Denied)
+			if *w == nil {
+				*w = waits{}
+			}
+			(*w)[k.ID] = max(k.Started, now.Add(-time.Minute)) // It may have begun to fall behind as that minute did.
 		}
 	}
 }

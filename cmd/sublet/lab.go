@@ -50,13 +50,28 @@ func findLab() (string, error) {
 	if !filepath.IsAbs(source) { // A release is built with -trimpath.
 		return "", missing
 	}
-	build := exec.Command("go", "tool", "-n", labName) // It prints the path of the program, in Go's cache.
-	build.Dir, build.Stderr = filepath.Dir(source), os.Stderr
-	path, err := build.Output()
+	path, err := buildLab(filepath.Dir(source))
 	if err != nil {
 		return "", fmt.Errorf("%w (building it now failed: %w)", missing, err)
 	}
-	return strings.TrimSpace(string(path)), nil
+	return path, nil
+}
+
+// buildLab builds sublet-lab from a folder of the checkout, and returns its path in Go's cache. Builds take turns, because each
+// writes that file in place, and the kernel runs no program that is open for writing.
+func buildLab(dir string) (string, error) {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	defer folder.Close()
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX); err != nil {
+		return "", err
+	}
+	build := exec.Command("go", "tool", "-n", labName)
+	build.Dir, build.Stderr = dir, os.Stderr
+	path, err := build.Output()
+	return strings.TrimSpace(string(path)), err
 }
 
 // completeCmd leaves the words of the test fleet's commands to sublet-lab.

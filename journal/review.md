@@ -45,8 +45,8 @@ Three tests still depend on getting a CPU within seconds, and each failed once w
 ## Before 0.4.0
 
 The race detector was new in CI, and about 200 tests were new. Compiled tests were run in several copies on a few of 16 shared cores, whose
-machine had a load of 40 to 130. Every package was also run as `nobody` on two cores. All four finds were the tests' own, and all were older
-than this release.
+machine had a load of 40 to 130. Every package was also run as `nobody` on two cores. The first four finds were the tests' own, the last was the
+product's, and all were older than this release.
 
 | test | failed | cause | fix |
 | --- | --- | --- | --- |
@@ -54,8 +54,9 @@ than this release.
 | `TestTheStopSwitchWorksWithAFullPolicyAnd20000DrainedNodes` | 3 of 4 with `-race` | A broker gives a call up once its ticks have gone unanswered for 850 ms. Single steps of this test take about 50 ms of CPU, such as decoding its policy under the broker's lock, and the detector makes such code many times slower | Only the plain run has it |
 | `TestAPoolFillsItsTotalAndAsksForNoMore` | 1 of 4 with `-race` | It polled for six running tasks, but the sixth had no `--run-ms`, so a simulated node failed it at once. This was read, not seen in a log | That task lasts an hour |
 | `TestARefillAtEachEndIsNeverRefusedForRoom` | 1 of 4 with `-race` | A stall makes the scheduler repeat a request. If its container has ended by then, the broker knows the id no more, and holds room for it until the ledger answers. The refill finds that room taken | It allows a refusal for each repeat. Six ordinary runs had no repeat, so there it allows none, as before |
+| `TestDemoAnswersItsOwnCommandsAndCtrlCLeavesNothing` | 1 of 2 with `sublet-lab` not yet in Go's cache: `text file busy` | From a checkout, `sublet` has `go tool -n` build that program, and Go writes it into its cache in place. Three tests did so at once, and one ran it while another's build had it open. That is inferred from the error: 36 runs, four at a time, did not show it again | Builds take turns, under a lock on the source's folder |
 
-The last did not come back with fewer cores, with the process frozen for up to 4 s at a time, or with slow commits alone. With slow commits
+The refill's failure did not come back with fewer cores, with the process frozen for up to 4 s at a time, or with slow commits alone. With slow commits
 and repeats that were held up for up to 2 s, each of 12 runs had 19 to 99 refusals, and 63 to 173 repeats. So the mechanism is shown, and
 that it was the one in the failed run is inferred. It costs the node a second's rest after a stall. To avoid it, a broker would have to remember
 ended ids, which was not thought worth the memory.

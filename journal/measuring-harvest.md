@@ -66,3 +66,9 @@ That run did not yet tell batch's quota from the containers' own. Taking off bat
 So look first at the turns that containers take.
 
 With a rush of 65 s, a sixth to a fifth of all the idle CPU lies in it. **A rule that takes nothing there can't pass about 0.8.**
+
+## `overcommit`, once its loop was mended
+
+At e286efdb, on three nodes of 8 cores, with `--phase 18s --rush-for 12s` and no plain cgroup beside it. None was void. It kept 0.50, 0.55 and 0.49; the short rush flatters that.
+At ordinary load it kept 0.53-0.58, and 0.3.0 had kept 0.58-0.59 on another machine. So with this mix it shows no gain. It killed 16-19% of its starts needlessly, and p99 was 0.79-0.96 of alone, and 1.0-1.6 in the rush.
+The grant's shortfall fell to 0.04-0.06, but killed work took 0.08-0.11, batch's quota 0.08, the containers' own quotas 0.04, sweeps 0.03 and the agent 0.02.

@@ -75,6 +75,7 @@ tests took 94 s against 72, and neither run failed, so it was not done.
 
 Five tests of known bugs need the kernel or another process to lose a race. They failed whenever the bug did not show, which says nothing of the product, and now only log that (`knownbug.MayShow`).
 `TestNoNameIsGivenTwiceUnderLoadAndFaults` stopped a member while the last one was still starting, and hung in 2 runs of 48. It waits for `ok-to-stop`, and passed 48 of 48.
+The test of certificates across an upgrade renewed one before the restarted authority was listening. It waits for that port.
 
 ## Against the libraries
 

@@ -138,6 +138,7 @@ func upgradePeople(t *testing.T, old, next string, authorityFirst bool) {
 	revoker := old
 	if authorityFirst {
 		p.startFrom(next, "authority")
+		p.await("after its upgrade", held["stays"], true, "authority")
 		revoker = next
 	}
 	p.renewed(old, held["during"])

@@ -67,7 +67,6 @@ linters:
         batch:
           files: ["**/internal/batch/**", "!$test"]
           list-mode: lax
-          allow: [sublet.example/sublet/internal/ledger/raftlog]
           deny:
             - {pkg: sublet.example/sublet/internal/broker, desc: a scheduler reaches the cluster only through the public client}
             - {pkg: sublet.example/sublet/internal/ledger, desc: a scheduler reaches the cluster only through the public client}

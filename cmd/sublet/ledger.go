@@ -16,9 +16,9 @@ import (
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/metrics"
 	"sublet.example/sublet/internal/ledger/member"
-	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/authority"
+	"sublet.example/sublet/internal/raftlog"
 )
 
 type ledgerCmd struct {

@@ -15,9 +15,9 @@ import (
 	"sublet.example/sublet/internal/base/metrics"
 	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/batch/queue/server"
-	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/authority"
+	"sublet.example/sublet/internal/raftlog"
 )
 
 type schedulerCmd struct {

@@ -13,7 +13,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 )
 

@@ -21,8 +21,8 @@ import (
 
 	"sublet.example/sublet/internal/base/tlslisten"
 	"sublet.example/sublet/internal/ledger"
-	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/proto/sublet/ledger/v1/ledgerv1connect"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 	"sublet.example/sublet/proto/sublet/ledger/v1/ledgerv1connect"
 )

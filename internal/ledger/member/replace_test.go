@@ -7,8 +7,8 @@ import (
 
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/ledger/member/membertest"
-	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/raftlog"
 )
 
 func TestNoMemberMayBeReplacedByAStrangerOrAtAnAddressInTheLog(t *testing.T) {

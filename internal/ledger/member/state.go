@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/internal/ledger"
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 )

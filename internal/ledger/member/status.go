@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 )
 

@@ -14,9 +14,9 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
-	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
+	"sublet.example/sublet/internal/raftlog"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 )
 

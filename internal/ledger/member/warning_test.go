@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 )
 
 func TestStatusAllowsASecondRestartOnlyOnceBothSurvivorsAreVouchedFor(t *testing.T) {

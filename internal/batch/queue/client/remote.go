@@ -17,7 +17,7 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/queue"
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"

@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/client"
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
 )

@@ -17,7 +17,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/queue/store"
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )

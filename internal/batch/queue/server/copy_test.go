@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 

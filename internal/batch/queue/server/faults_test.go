@@ -25,8 +25,8 @@ import (
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	"sublet.example/sublet/internal/batch/queue/store"
-	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki/pkitest"
+	"sublet.example/sublet/internal/raftlog"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 

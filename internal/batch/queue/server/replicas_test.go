@@ -24,8 +24,8 @@ import (
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/lab/kit/reserve"
-	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/raftlog"
 )
 
 // trio is three replicas of a queue on a cluster.

@@ -27,8 +27,8 @@ import (
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/internal/batch/upstream"
-	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )

@@ -20,7 +20,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/queue"
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 

@@ -17,9 +17,9 @@ import (
 
 	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/ledger/member"
-	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
+	"sublet.example/sublet/internal/raftlog"
 )
 
 // Patience is how long a test waits for what must happen. It is far above what anything needs.

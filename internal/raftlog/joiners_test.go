@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/ledger/member/membertest"
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 )
 
 // stall holds the first sync that a member makes while it writes a snapshot.

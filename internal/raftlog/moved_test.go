@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"sublet.example/sublet/internal/ledger/member/membertest"
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 )
 
 // Otherwise the restarts that give the others its address leave no quorum.

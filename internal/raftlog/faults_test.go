@@ -10,7 +10,7 @@ import (
 
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member/membertest"
-	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/raftlog"
 )
 
 // After 12 s of failures the library's back-off would have 8 s left to run, so the limit here is loose on both sides.

@@ -9,8 +9,8 @@ import (
 
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/ledger/member/membertest"
-	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/raftlog"
 )
 
 // elections is long enough for the library to hold one, if it may.

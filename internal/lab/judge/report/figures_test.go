@@ -222,8 +222,8 @@ func TestWaitsLastUntilAStartOrAnAnswer(t *testing.T) {
 	equal(t, "refused_by_reason", r.RefusedByReason, map[string]int64{"no_link": 1})
 	equal(t, "probes_refused", r.ProbesRefused, 1)
 	equal(t, "queue_wait", r.QueueWait, Time{3000, 140000, 140000, 2})
-	equal(t, "the largest size", r.TaskSizes[1], TaskSize{8, 30, 1, 0, Time{140000, 140000, 140000, 1}})
-	equal(t, "the broken guards", r.BrokenGuards(), []string{"largest_tasks_start_ratio"})
+	equal(t, "the largest size", r.TaskSizes[1], TaskSize{8, 30, 1, 0, 0, Time{140000, 140000, 140000, 1}})
+	equal(t, "the broken guards", r.BrokenGuards(), []string{"largest_tasks_start_ratio", "largest_tasks_finish_ratio"})
 }
 
 func TestAGapEndsWhenTheSchedulerCouldAskAndDoesNot(t *testing.T) {

@@ -57,8 +57,11 @@ func (r *Report) guards(fleet []cell) []Guard {
 	} else {
 		guards = append(guards, atMost("slowdown.p99", r.Slowdown.P99, slowdownLimit))
 	}
-	return append(guards,
-		Guard{"largest_tasks_start_ratio", r.LargestStartRatio, largestLimit, true, r.LargestStartRatio >= largestLimit})
+	guards = append(guards, Guard{"largest_tasks_start_ratio", r.LargestStartRatio, largestLimit, true, r.LargestStartRatio >= largestLimit})
+	if r.Turnaround.Count == 0 { // No task was followed to its end, as in a summary of 0.3.0.
+		return guards
+	}
+	return append(guards, Guard{"largest_tasks_finish_ratio", r.LargestFinishRatio, largestLimit, true, r.LargestFinishRatio >= largestLimit})
 }
 
 func (r *Report) missGuards(limit float64) []Guard {
@@ -91,10 +94,18 @@ func missedSeconds(run *history.Run, scored []cell) Guard {
 	return atMost("missed_replica_seconds", float64(missed), float64(allowed))
 }
 
-// largestStartRatio returns the largest tasks' share of the starts over their share of the arrivals. Tasks of the
-// memory at which the top 5% ends count in part. sizes is sorted by memory.
 func largestStartRatio(sizes []sizeCell) float64 {
-	type class struct{ arrived, started float64 }
+	return largestRatio(sizes, func(s *sizeCell) int64 { return s.Started })
+}
+
+func largestFinishRatio(sizes []sizeCell) float64 {
+	return largestRatio(sizes, func(s *sizeCell) int64 { return s.Finished })
+}
+
+// largestRatio returns the largest tasks' share of some count over their share of the arrivals. Tasks of the
+// memory at which the top 5% ends count in part. sizes is sorted by memory.
+func largestRatio(sizes []sizeCell, count func(*sizeCell) int64) float64 {
+	type class struct{ arrived, served float64 }
 	var all class
 	var classes []class // One for each amount of memory, the largest first.
 	for i, s := range slices.Backward(sizes) {
@@ -102,19 +113,19 @@ func largestStartRatio(sizes []sizeCell) float64 {
 			classes = append(classes, class{})
 		}
 		for _, c := range [...]*class{&all, &classes[len(classes)-1]} {
-			c.arrived, c.started = c.arrived+float64(s.Arrived), c.started+float64(s.Started)
+			c.arrived, c.served = c.arrived+float64(s.Arrived), c.served+float64(count(&s))
 		}
 	}
 	if all.arrived == 0 {
 		return 1 // None arrived, so none was passed over.
 	}
-	room, started := largestShare*all.arrived, 0.0
+	room, served := largestShare*all.arrived, 0.0
 	for _, c := range classes {
 		if room <= 0 {
 			break
 		}
-		started += c.started * min(1, room/max(c.arrived, room))
+		served += c.served * min(1, room/max(c.arrived, room))
 		room -= c.arrived
 	}
-	return ratio(started, largestShare*all.started)
+	return ratio(served, largestShare*all.served)
 }

@@ -31,8 +31,10 @@ type Report struct {
 	Figures
 	TaskSizes []TaskSize `json:"queue_wait_by_size"`
 	// LargestStartRatio is the largest tasks' share of the starts over their share of the arrivals.
-	LargestStartRatio float64    `json:"largest_tasks_start_ratio"`
-	Broker            *BrokerUse `json:"broker,omitempty"`
+	LargestStartRatio float64 `json:"largest_tasks_start_ratio"`
+	// LargestFinishRatio is the same for their share of the successes.
+	LargestFinishRatio float64    `json:"largest_tasks_finish_ratio"`
+	Broker             *BrokerUse `json:"broker,omitempty"`
 
 	Violations map[string]int64 `json:"violations"`
 	Evidence   []Evidence       `json:"violation_examples"`
@@ -62,6 +64,7 @@ type TaskSize struct {
 	MemoryGiB float64 `json:"memory_gib"`
 	Arrived   int64   `json:"arrived"`
 	Started   int64   `json:"started"`
+	Finished  int64   `json:"finished"`
 	Time
 }
 
@@ -112,9 +115,9 @@ func (s *Summary) Report() *Report {
 	}
 	for i := range d.Sizes {
 		size := &d.Sizes[i]
-		r.TaskSizes = append(r.TaskSizes, TaskSize{size.Size.CPU.Cores(), size.Size.Memory.GiB(), size.Arrived, size.Started, timeOf(&size.Wait)})
+		r.TaskSizes = append(r.TaskSizes, TaskSize{size.Size.CPU.Cores(), size.Size.Memory.GiB(), size.Arrived, size.Started, size.Finished, timeOf(&size.Wait)})
 	}
-	r.LargestStartRatio = largestStartRatio(d.Sizes)
+	r.LargestStartRatio, r.LargestFinishRatio = largestStartRatio(d.Sizes), largestFinishRatio(d.Sizes)
 	for name := range check.Names {
 		r.Violations[name.String()] = found.Counts[name]
 	}

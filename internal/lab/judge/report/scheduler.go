@@ -90,8 +90,11 @@ func (s *schedulerJudge) scored(at time.Duration) bool {
 
 func (s *schedulerJudge) event(e *history.Event) {
 	s.check.Event(e)
-	if took, succeeded := s.turnarounds.event(e); succeeded {
-		s.cell(e.Node, e.At).observe(turnaround, took)
+	if t, succeeded := s.turnarounds.event(e); succeeded {
+		s.cell(e.Node, e.At).observe(turnaround, e.At-t.at)
+		if e.At > s.run.Warmup {
+			t.size.Finished++
+		}
 	}
 	switch e.Kind {
 	case history.Arrived:
@@ -129,6 +132,7 @@ func (s *schedulerJudge) arrived(e *history.Event) {
 		size.Arrived++
 	}
 	s.tasks[e.Task] = task{e.At, size}
+	s.turnarounds.arrive(e.Task, task{e.At, size})
 }
 
 func (s *schedulerJudge) requested(e *history.Event) {
@@ -211,7 +215,7 @@ func (s *schedulerJudge) finish(d *summaryData) {
 		s.waited(t, s.cell(history.NoNode, history.Forever), d.End)
 	}
 	for _, arrived := range s.turnarounds.arrived {
-		s.cell(history.NoNode, history.Forever).observe(turnaround, d.End-arrived)
+		s.cell(history.NoNode, history.Forever).observe(turnaround, d.End-arrived.at)
 	}
 	for _, r := range s.requests {
 		if !r.probe {

@@ -50,9 +50,9 @@ type summaryData struct {
 
 // sizeCell is the tasks of one size, after the warm-up.
 type sizeCell struct {
-	Size             grant.Resources
-	Arrived, Started int64
-	Wait             histogram
+	Size                       grant.Resources
+	Arrived, Started, Finished int64
+	Wait                       histogram
 }
 
 func newSummary(run *history.Run) *Summary {
@@ -102,7 +102,7 @@ func (d *summaryData) addSize(o *sizeCell) {
 		d.Sizes = slices.Insert(d.Sizes, i, sizeCell{Size: o.Size})
 	}
 	c := &d.Sizes[i]
-	c.Arrived, c.Started = c.Arrived+o.Arrived, c.Started+o.Started
+	c.Arrived, c.Started, c.Finished = c.Arrived+o.Arrived, c.Started+o.Started, c.Finished+o.Finished
 	c.Wait.merge(&o.Wait)
 }
 

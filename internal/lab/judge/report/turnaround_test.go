@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,5 +52,6 @@ func TestATurnaroundLastsFromArrivalUntilSuccessOrTheRunsEnd(t *testing.T) {
 			c.play(s)
 		})
 		equal(t, name+": turnaround", r.Turnaround, Time{c.want, c.want, c.want, 1})
+		equal(t, name+": the guard on finishing broke", slices.Contains(r.BrokenGuards(), "largest_tasks_finish_ratio"), c.want == never)
 	}
 }

@@ -48,6 +48,9 @@ type Spec struct {
 	// Team is whose work it is, and may be empty. On a node with shared folders, each team's bare commands are one user.
 	// Whoever can set it can read that team's files there, so a scheduler sets it itself.
 	Team string
+	// PodUID names a Kubernetes pod that the node's own kubelet is to run, in place of an image and a command. Of the other fields,
+	// only Request, Priority, Notice, Deadline, Labels and Team go with it. The node's grant must have [grant.Grant.TakesPods].
+	PodUID string
 }
 
 // Basic reports whether s has only the fields of Sublet 0.1. The digests that the ledger stores depend on it.
@@ -57,7 +60,7 @@ func (s *Spec) Basic() bool {
 
 // Level is the least level of an agent and a broker that heed all of s. Add each new field of a Spec here.
 func (s *Spec) Level() grant.Level {
-	if s.StreamStdin || s.CheckpointAfter != "" {
+	if s.StreamStdin || s.CheckpointAfter != "" || s.PodUID != "" {
 		return grant.Level040
 	}
 	return grant.Level030

@@ -46,6 +46,8 @@ type Grant struct {
 	Node string
 	Pool string
 	Arch Arch
+	// TakesPods says that the node admits pods for its kubelet to run, and OnlyPods that it admits nothing else.
+	TakesPods, OnlyPods bool
 	// Level is the lower of the agent's and its broker's. It holds for every version of one epoch.
 	Level   Level
 	Version Version

@@ -166,11 +166,14 @@ func randomSpec(rng *rand.Rand) *container.Spec {
 	for range rng.IntN(4) {
 		changes[rng.IntN(len(changes))]()
 	}
+	if rng.IntN(8) == 0 {
+		return &container.Spec{PodUID: "0" + word(), Request: s.Request, Team: s.Team}
+	}
 	return s
 }
 
 func TestTemplatesNeverChangeASpec(t *testing.T) {
-	if n := reflect.TypeFor[container.Spec]().NumField(); n != 21 {
+	if n := reflect.TypeFor[container.Spec]().NumField(); n != 22 {
 		t.Fatalf("Spec has %d fields: teach SpecTo, SpecFrom, overlay, difference and randomSpec the new one", n)
 	}
 	rng := rand.New(rand.NewPCG(1, 2))

@@ -85,7 +85,7 @@ func CheckSpec(s *container.Spec) error {
 		return invalid("request.cpu_millis", "must be from 1 to %d", int64(MaxCPU))
 	case s.Request.Memory <= 0 || s.Request.Memory > MaxMemory:
 		return invalid("request.memory_bytes", "must be from 1 to %d", int64(MaxMemory))
-	case s.Image == "" && (len(s.Command) == 0 || s.Command[0] == ""):
+	case s.Image == "" && s.PodUID == "" && (len(s.Command) == 0 || s.Command[0] == ""):
 		return invalid("command", "is required when there is no image")
 	case s.Notice < 0 || s.Notice > MaxNotice:
 		return invalid("notice", "must be from 0 to %v", MaxNotice)
@@ -103,7 +103,7 @@ func CheckSpec(s *container.Spec) error {
 	}
 	return first(checkText("image", s.Image), checkText("dir", s.Dir), checkText("user", s.User),
 		checkList("command", s.Command), checkList("args", s.Args), checkEnv(s.Env), checkFiles(s.Files),
-		CheckLabels("labels", s.Labels), checkOutputs(s.Outputs), checkCheckpoint(s))
+		CheckLabels("labels", s.Labels), checkOutputs(s.Outputs), checkCheckpoint(s), checkPod(s))
 }
 
 func checkOutputs(outputs []string) error {

@@ -39,7 +39,7 @@ func GrantTo(g grant.Grant) *pb.Grant {
 		Node: g.Node, Pool: g.Pool, Arch: pb.Arch(g.Arch), Level: uint32(g.Level), HeedsV03: true, Version: VersionToken(g.Version),
 		Target: ResourcesTo(g.Target), Amount: ResourcesTo(g.Amount), Allocated: ResourcesTo(g.Allocated),
 		HoldMs: uint32(g.Lease.Hold.Milliseconds()), ExpiryMs: uint32(g.Lease.Expiry.Milliseconds()),
-		Outlook: OutlookTo(g.Outlook), Cursor: CursorToken(g.Cursor),
+		Outlook: OutlookTo(g.Outlook), Cursor: CursorToken(g.Cursor), TakesPods: g.TakesPods, OnlyPods: g.OnlyPods,
 	}
 }
 
@@ -53,7 +53,7 @@ func GrantFrom(m *pb.Grant) (grant.Grant, error) {
 		Lease: grant.Lease{
 			Hold: time.Duration(m.GetHoldMs()) * time.Millisecond, Expiry: time.Duration(m.GetExpiryMs()) * time.Millisecond,
 		},
-		Outlook: OutlookFrom(m.GetOutlook()), Cursor: cursor,
+		Outlook: OutlookFrom(m.GetOutlook()), Cursor: cursor, TakesPods: m.GetTakesPods(), OnlyPods: m.GetOnlyPods(),
 	}, first(badVersion, badCursor)
 }
 

@@ -18,6 +18,9 @@ const maxFileName = 255
 // CheckSubmission is CheckSpec for new work: it also refuses what is sure to fail on any node. A broker can't ask as
 // much. A scheduler may still hold such a spec from an earlier release, and one bad spec fails all of a message.
 func CheckSubmission(s *container.Spec) error {
+	if s.PodUID != "" {
+		return invalid("pod_uid", "is only for the Kubernetes adapter, which binds the pod to its node")
+	}
 	if err := CheckSpec(s); err != nil {
 		return err
 	}

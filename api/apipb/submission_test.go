@@ -30,6 +30,7 @@ func TestWorkThatCanNeverSucceedIsRefusedWithoutBeingQuoted(t *testing.T) {
 		{container.Spec{Outputs: []string{"/hunter2/a"}}, "outputs[0]"},
 		{container.Spec{Outputs: []string{"a"}, Dir: "/usr"}, "outputs[0]"},
 		{container.Spec{Stdin: []byte("hunter2"), StreamStdin: true}, "stream_stdin"},
+		{container.Spec{PodUID: "hunter2"}, "pod_uid"},
 	} {
 		c.spec.Command, c.spec.Request = []string{"work"}, grant.Resources{CPU: 1, Memory: 1}
 		err := CheckSubmission(&c.spec)

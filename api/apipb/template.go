@@ -38,7 +38,8 @@ func overlay(base, top *container.Spec) *container.Spec {
 		Stdin: listOr(top.Stdin, base.Stdin), SplitStderr: top.SplitStderr || base.SplitStderr, Outputs: listOr(top.Outputs, base.Outputs),
 		Checkpoint: cmp.Or(top.Checkpoint, base.Checkpoint), CheckpointKey: cmp.Or(top.CheckpointKey, base.CheckpointKey),
 		StreamStdin: base.StreamStdin || top.StreamStdin, CheckpointAfter: cmp.Or(top.CheckpointAfter, base.CheckpointAfter),
-		Team: cmp.Or(top.Team, base.Team),
+		PodUID: cmp.Or(top.PodUID, base.PodUID),
+		Team:   cmp.Or(top.Team, base.Team),
 	}
 }
 
@@ -58,7 +59,8 @@ func difference(base, s *container.Spec) (*container.Spec, bool) {
 		Outputs:    changedList(&ok, slices.Equal(base.Outputs, s.Outputs), s.Outputs),
 		Checkpoint: changed(&ok, base.Checkpoint, s.Checkpoint), CheckpointKey: changed(&ok, base.CheckpointKey, s.CheckpointKey),
 		StreamStdin: changed(&ok, base.StreamStdin, s.StreamStdin), CheckpointAfter: changed(&ok, base.CheckpointAfter, s.CheckpointAfter),
-		Team: changed(&ok, base.Team, s.Team),
+		PodUID: changed(&ok, base.PodUID, s.PodUID),
+		Team:   changed(&ok, base.Team, s.Team),
 	}
 	return top, ok
 }

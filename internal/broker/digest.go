@@ -52,6 +52,9 @@ func (d *digester) of(s *container.Spec) ledger.Digest {
 	if s.StreamStdin || s.CheckpointAfter != "" {
 		d.text(strconv.FormatBool(s.StreamStdin), string(s.CheckpointAfter))
 	}
+	if s.PodUID != "" {
+		d.text("pod", "uid", s.PodUID) // Three texts, which no field above adds.
+	}
 	sum := sha256.Sum256(d.buf)
 	return ledger.Digest(binary.LittleEndian.Uint64(sum[:]) | 1)
 }

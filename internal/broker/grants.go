@@ -161,6 +161,8 @@ func (c *Core) grantOf(l *Link) grant.Grant {
 		Lease: l.pool.rules.Lease, Outlook: l.shown,
 		Cursor: grant.Cursor{Cluster: c.cluster, Seq: l.endsAt},
 	}
+	pods := l.hello.Labels[grant.PodsLabel]
+	g.TakesPods, g.OnlyPods = pods != "", pods == grant.PodsOnly
 	if l.lapsed {
 		g.Target = grant.Resources{}
 	}

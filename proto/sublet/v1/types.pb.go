@@ -481,7 +481,11 @@ type Grant struct {
 	HeedsV03 bool `protobuf:"varint,12,opt,name=heeds_v03,json=heedsV03,proto3" json:"heeds_v03,omitempty"`
 	// The lower of the capability levels of its agent and its broker: 0 for Sublet 0.3.0, and 1 for 0.4.0. A field of a spec that
 	// names a higher level would be ignored there.
-	Level         uint32 `protobuf:"varint,13,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,13,opt,name=level,proto3" json:"level,omitempty"`
+	// The node admits specs with a pod_uid.
+	TakesPods bool `protobuf:"varint,30,opt,name=takes_pods,json=takesPods,proto3" json:"takes_pods,omitempty"`
+	// The node admits no other spec.
+	OnlyPods      bool `protobuf:"varint,31,opt,name=only_pods,json=onlyPods,proto3" json:"only_pods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +609,20 @@ func (x *Grant) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *Grant) GetTakesPods() bool {
+	if x != nil {
+		return x.TakesPods
+	}
+	return false
+}
+
+func (x *Grant) GetOnlyPods() bool {
+	if x != nil {
+		return x.OnlyPods
+	}
+	return false
 }
 
 // How much of a node's offer should stay lendable throughout three spans from now. It promises nothing.
@@ -800,7 +818,10 @@ type Spec struct {
 	// The newest earlier container of this checkpoint_key whose end had saves_checkpoint. This one waits for that save. Needs level 1.
 	CheckpointAfter string `protobuf:"bytes,20,opt,name=checkpoint_after,json=checkpointAfter,proto3" json:"checkpoint_after,omitempty"`
 	// Keeps standard input open, for a client to write while the container runs. It can't go with stdin. Needs level 1.
-	StreamStdin   bool `protobuf:"varint,21,opt,name=stream_stdin,json=streamStdin,proto3" json:"stream_stdin,omitempty"`
+	StreamStdin bool `protobuf:"varint,21,opt,name=stream_stdin,json=streamStdin,proto3" json:"stream_stdin,omitempty"`
+	// A Kubernetes pod that the node's own kubelet is to run, in place of an image and a command. Only request, priority, notice,
+	// deadline, labels and team go with it. Needs a grant with takes_pods.
+	PodUid        string `protobuf:"bytes,30,opt,name=pod_uid,json=podUid,proto3" json:"pod_uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,6 +1001,13 @@ func (x *Spec) GetStreamStdin() bool {
 		return x.StreamStdin
 	}
 	return false
+}
+
+func (x *Spec) GetPodUid() string {
+	if x != nil {
+		return x.PodUid
+	}
+	return ""
 }
 
 // A file, or an empty folder, that a container starts with.
@@ -1487,7 +1515,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\tResources\x12\x1d\n" +
 	"\n" +
 	"cpu_millis\x18\x01 \x01(\x03R\tcpuMillis\x12!\n" +
-	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\"\xad\x03\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\"\xe9\x03\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x18\n" +
@@ -1502,7 +1530,10 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	" \x01(\tR\x06cursor\x12#\n" +
 	"\x04arch\x18\v \x01(\x0e2\x0f.sublet.v1.ArchR\x04arch\x12\x1b\n" +
 	"\theeds_v03\x18\f \x01(\bR\bheedsV03\x12\x14\n" +
-	"\x05level\x18\r \x01(\rR\x05level\"\xc4\x01\n" +
+	"\x05level\x18\r \x01(\rR\x05level\x12\x1d\n" +
+	"\n" +
+	"takes_pods\x18\x1e \x01(\bR\ttakesPods\x12\x1b\n" +
+	"\tonly_pods\x18\x1f \x01(\bR\bonlyPods\"\xc4\x01\n" +
 	"\aOutlook\x12,\n" +
 	"\x06minute\x18\x01 \x01(\v2\x14.sublet.v1.ResourcesR\x06minute\x125\n" +
 	"\vten_minutes\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\n" +
@@ -1515,7 +1546,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12*\n" +
 	"\x05quota\x18\x04 \x01(\v2\x14.sublet.v1.ResourcesR\x05quota\x12&\n" +
 	"\fmax_priority\x18\x05 \x01(\x05H\x00R\vmaxPriority\x88\x01\x01B\x0f\n" +
-	"\r_max_priority\"\xd9\x06\n" +
+	"\r_max_priority\"\xf2\x06\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x12\n" +
@@ -1540,7 +1571,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x0echeckpoint_key\x18\x12 \x01(\tR\rcheckpointKey\x12\x12\n" +
 	"\x04team\x18\x13 \x01(\tR\x04team\x12)\n" +
 	"\x10checkpoint_after\x18\x14 \x01(\tR\x0fcheckpointAfter\x12!\n" +
-	"\fstream_stdin\x18\x15 \x01(\bR\vstreamStdin\x1a6\n" +
+	"\fstream_stdin\x18\x15 \x01(\bR\vstreamStdin\x12\x17\n" +
+	"\apod_uid\x18\x1e \x01(\tR\x06podUid\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +

@@ -1,0 +1,38 @@
+// Package lentpod holds the names by which the webhook, the adapter and a node know a lent pod: one that the node's own kubelet
+// runs on lent capacity. The keeper links it, so it imports nothing of Kubernetes.
+package lentpod
+
+import (
+	"time"
+
+	"sublet.example/sublet/grant"
+)
+
+// Label, with the value "true" on a namespace or a pod, asks for lent capacity. The webhook puts it on each pod that it changes.
+const Label = "sublet.example/lent"
+
+// The webhook moves a lent pod's requests to these resources, which no Node has.
+const (
+	MilliCPU = "sublet.example/millicpu"
+	Memory   = "sublet.example/memory"
+)
+
+// The webhook mounts the empty volume LatchVolume at LatchPath in each container. No runtime can make that mount, since procfs has
+// no such folder, and only the node's NRI plugin takes it away. So a lent pod can't start while the plugin is dead or frozen.
+const (
+	LatchVolume = "sublet-latch"
+	LatchPath   = "/proc/sublet-has-not-admitted-this-pod"
+)
+
+// Plugin is the name under which the node's NRI plugin registers.
+const Plugin = "sublet"
+
+// KillMarker begins the termination message of each container that a node kills, and is in the error of each that it does not let
+// start. The API server holds back a status that has it, or LatchPath, until the pod is deleted with its reason.
+const KillMarker = "sublet: "
+
+// Overhead is the memory of a pod's shim and sandbox, which run outside batch's cgroup. A pod's spec requests it on top of the pod's own.
+const Overhead = 24 * grant.MiB
+
+// ClaimWithin is how long a node keeps an admission whose pod its kubelet has not taken up.
+const ClaimWithin = 2 * time.Minute

@@ -171,13 +171,18 @@ func receive[M, V any](stream *connect.ServerStreamForClient[M], decode func(*M)
 }
 
 func (t *transport) Connect(tag session.Tag, address string, s api.Session) {
+	t.ConnectThrough(tag, address, "", s)
+}
+
+// ConnectThrough takes an empty peer for the broker at address itself.
+func (t *transport) ConnectThrough(tag session.Tag, address, peer string, s api.Session) {
 	out := &outbox{ready: make(chan struct{}, 1)}
 	t.lines[tag] = out
 	t.start(tag, address, "watch and allocate", func(ctx context.Context, b broker) error {
 		// Each part returns an error however it ends, which ends the others.
 		g, ctx := errgroup.WithContext(ctx)
-		g.Go(func() error { return t.watch(ctx, b, tag) })
-		g.Go(func() error { return t.checkFence(s, t.allocate(ctx, b, tag, s, out)) })
+		g.Go(func() error { return t.watch(ctx, b, tag, peer) })
+		g.Go(func() error { return t.checkFence(s, t.allocate(ctx, b, tag, s, out, peer == "")) })
 		return g.Wait()
 	})
 }
@@ -187,8 +192,8 @@ var (
 	errNoConnection = errors.New("the broker has not connected yet")
 )
 
-func (t *transport) watch(ctx context.Context, b broker, tag session.Tag) error {
-	stream, err := b.WatchGrants(ctx, &pb.WatchGrantsRequest{Pool: t.pool, Local: true})
+func (t *transport) watch(ctx context.Context, b broker, tag session.Tag, peer string) error {
+	stream, err := b.WatchGrants(ctx, &pb.WatchGrantsRequest{Pool: t.pool, Local: true, Peer: peer})
 	if err == nil {
 		err = relay(t.do, new(feedBacklog),
 			func(put func(*api.Feed)) error { return receive(stream, apipb.FeedFrom, put) },
@@ -200,7 +205,7 @@ func (t *transport) watch(ctx context.Context, b broker, tag session.Tag) error 
 	return err
 }
 
-func (t *transport) allocate(ctx context.Context, b broker, tag session.Tag, s api.Session, out *outbox) error {
+func (t *transport) allocate(ctx context.Context, b broker, tag session.Tag, s api.Session, out *outbox, local bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	stream, err := b.AllocateStream(ctx)
 	if err != nil {
@@ -212,7 +217,7 @@ func (t *transport) allocate(ctx context.Context, b broker, tag session.Tag, s a
 		defer stream.CloseRequest() //nolint:errcheck // Receive reports how the stream ended.
 		out.drain(ctx, func(requests []api.Request) error {
 			m := apipb.AllocateTo(s, requests)
-			m.Local = true
+			m.Local = local
 			return stream.Send(m)
 		})
 	})

@@ -20,6 +20,13 @@ type line struct {
 	up      bool          // Its feed has spoken on the present connection.
 	stamp   api.Stamp     // The newest that it has sent.
 	outbox  []api.Request // To be sent at the end of this Step.
+
+	heardAt    mono.Time // When its feed last spoke, or else when the broker was first listed.
+	unanswered int       // Requests sent on the present connection.
+	answeredAt mono.Time // Since when none of those has been answered.
+	stalledAt  mono.Time // When it last needed a detour.
+	detour     *line     // Nil unless it has needed one lately.
+	direct     *line     // Set only in a detour, whose address is that of the broker in between.
 }
 
 // Brokers returns the addresses in the newest list of brokers, or none before the first.
@@ -43,7 +50,10 @@ func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
 		return
 	}
 	l.heard(now)
-	l.up, l.stamp = true, feed.Stamp
+	if !l.up && l.direct != nil {
+		c.resend(now, l.direct)
+	}
+	l.up, l.stamp, l.heardAt = true, feed.Stamp, now
 	if feed.Stamp.After(c.stamp) {
 		if feed.Stamp.Era != c.stamp.Era {
 			c.nextBeat = now // The session is not alive in a new era until a heartbeat echoes it.
@@ -52,6 +62,9 @@ func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
 	}
 	if c.sound(l) {
 		c.total = feed.Total
+	}
+	if l.bypassed() {
+		return
 	}
 	for group := range slices.Chunk(feed.Grants, groupLen) {
 		c.prefetchGrants(group)
@@ -63,12 +76,12 @@ func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
 		c.gone(now, gone)
 	}
 	if len(feed.Brokers) > 0 {
-		c.list(feed.Stamp, feed.Brokers)
+		c.list(now, feed.Stamp, feed.Brokers)
 	}
 }
 
 // list takes a list of brokers. An old list, from a broker that is cut off, may add lines but never retires one.
-func (c *Core) list(stamp api.Stamp, brokers []api.Broker) {
+func (c *Core) list(now mono.Time, stamp api.Stamp, brokers []api.Broker) {
 	newest := !c.listedAt.After(stamp)
 	if newest {
 		c.listedAt = stamp
@@ -77,18 +90,18 @@ func (c *Core) list(stamp api.Stamp, brokers []api.Broker) {
 		}
 	}
 	for _, broker := range brokers {
-		l := c.lineTo(broker.Address)
+		l := c.lineTo(now, broker.Address)
 		l.listed = l.listed || newest
 	}
 }
 
-func (c *Core) lineTo(address string) *line {
+func (c *Core) lineTo(now mono.Time, address string) *line {
 	for _, l := range c.lines {
 		if l.address == address {
 			return l
 		}
 	}
-	l := &line{address: address}
+	l := &line{address: address, heardAt: now}
 	c.lines = append(c.lines, l)
 	return l
 }
@@ -98,11 +111,15 @@ func (c *Core) lineOf(tag Tag) *line {
 		if l.is(tag) {
 			return l
 		}
+		if l.detour != nil && l.detour.is(tag) {
+			return l.detour
+		}
 	}
 	return nil
 }
 
 func (c *Core) tendLines(now mono.Time) {
+	c.tendDetours(now)
 	hopeful := false
 	for _, l := range c.lines {
 		if l.overdue(now) {
@@ -114,7 +131,7 @@ func (c *Core) tendLines(now mono.Time) {
 		c.lines = slices.DeleteFunc(c.lines, func(l *line) bool { return !l.listed && l.tag == 0 && l.failures > 0 })
 	} else { // Every known broker has failed. The seeds may name their successors.
 		for _, seed := range c.config.Seeds {
-			c.lineTo(seed)
+			c.lineTo(now, seed)
 		}
 	}
 	for _, l := range c.lines {
@@ -130,7 +147,7 @@ func (c *Core) hangUp(now mono.Time, l *line) {
 	if !l.up {
 		return
 	}
-	l.up = false
+	l.up, l.unanswered = false, 0
 	clear(l.outbox)
 	l.outbox = l.outbox[:0]
 	for _, n := range c.nodes {
@@ -138,6 +155,15 @@ func (c *Core) hangUp(now mono.Time, l *line) {
 			c.close(now, n)
 		}
 	}
+	c.resend(now, l)
+	if l.direct != nil && l.direct.up { // Its feed was ignored meanwhile, so it must start again.
+		c.hangUp(now, l.direct)
+		l.direct.deadline = now
+	}
+}
+
+// resend has the requests that wait on a line sent again.
+func (c *Core) resend(now mono.Time, l *line) {
 	for _, e := range c.asked {
 		if e.line == l {
 			c.retryLater(now, e)
@@ -151,7 +177,9 @@ func (c *Core) InTouch(now mono.Time) bool {
 }
 
 // sound reports whether a broker is heard, and hears from the ledger.
-func (c *Core) sound(l *line) bool { return l != nil && l.up && c.stamp.At-l.stamp.At <= maxLag }
+func (c *Core) sound(l *line) bool {
+	return l != nil && l.up && !l.bypassed() && c.stamp.At-l.stamp.At <= maxLag
+}
 
 // soundLine returns a sound line, another for each value of turn, or nil.
 func (c *Core) soundLine(turn int) *line {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/api"
@@ -208,14 +209,23 @@ func (c *Core) tendRequests(now mono.Time) {
 func (c *Core) sendRequests(now mono.Time) {
 	c.endRound(now)
 	for _, l := range c.lines {
-		for rest := l.outbox; len(rest) > 0; {
-			n := min(len(rest), MaxBatch)
-			c.net.Allocate(l.tag, rest[:n])
-			rest = rest[n:]
+		c.flush(now, l)
+		if l.detour != nil {
+			c.flush(now, l.detour)
 		}
-		clear(l.outbox)
-		l.outbox = l.outbox[:0]
 	}
+}
+
+func (c *Core) flush(now mono.Time, l *line) {
+	if l.unanswered == 0 {
+		l.answeredAt = now
+	}
+	l.unanswered += len(l.outbox)
+	for batch := range slices.Chunk(l.outbox, MaxBatch) {
+		c.net.Allocate(l.tag, batch)
+	}
+	clear(l.outbox)
+	l.outbox = l.outbox[:0]
 }
 
 // Answers takes answers from a line.
@@ -224,6 +234,7 @@ func (c *Core) Answers(now mono.Time, line Tag, answers []api.Answer) {
 	if l == nil {
 		return
 	}
+	l.unanswered, l.answeredAt = max(0, l.unanswered-len(answers)), now
 	for i := range answers {
 		if i%groupLen == 0 {
 			c.prefetchAnswers(answers[i:min(i+groupLen, len(answers))])

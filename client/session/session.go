@@ -142,7 +142,7 @@ func (c *Core) Opened(now mono.Time, tag Tag, opened *api.Opened) {
 	c.opening, c.openTimedOut = call{}, false
 	c.session, c.openedAt, c.stamp, c.listedAt = opened.Session, opened.OpenedAt, opened.Stamp, api.Stamp{}
 	c.nextTick, c.nextBeat, c.stampAt = now, now, now
-	c.list(opened.Stamp, opened.Brokers)
+	c.list(now, opened.Stamp, opened.Brokers)
 	c.adopt(opened.Unfinished)
 	c.resume(opened, c.handler.Opened(now, opened))
 }
@@ -158,6 +158,9 @@ func (c *Core) Fenced(now mono.Time, session api.Session) {
 	c.session = api.Session{}
 	for _, l := range c.lines {
 		c.abandon(now, &l.call)
+		if l.detour != nil {
+			c.abandon(now, &l.detour.call)
+		}
 	}
 	c.abandon(now, &c.following)
 	c.abandon(now, &c.stopping)

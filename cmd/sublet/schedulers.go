@@ -26,7 +26,7 @@ func (c *schedulersCmd) Run(ctx context.Context) error {
 	replies, errs := c.remote(credentials).CurrentReplicas(ctx)
 	troubled := 0
 	for i, reply := range replies {
-		problem := reply.GetProblem()
+		problem := cmp.Or(reply.GetProblem(), reply.GetBrokerProblem())
 		if errs[i] != nil {
 			problem = errs[i].Error()
 		} else if problem == "" && !reply.GetReachesBrokers() {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/retry"
 	"sublet.example/sublet/mono"
@@ -36,7 +37,24 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 			"several times in a row, a node killed it for memory within %v of its start, so it waits another %v. The last one said: %s",
 			retry.EarlyKill, c.backoffs.until(t).Sub(now).Round(time.Second), t.End.Detail)
 	}
-	return c.explainRoom(t)
+	reason, detail := c.explainRoom(t)
+	if problem := BrokerProblem(now, c.session); problem != "" {
+		detail += ". The scheduler " + problem
+	}
+	return reason, detail
+}
+
+// BrokerProblem says which live brokers a scheduler can't reach, as the rest of a sentence about it. It is empty if there is none.
+func BrokerProblem(now mono.Time, s *session.Core) string {
+	var problems []string
+	for _, u := range s.Unreached(now) {
+		if u.Via == "" {
+			problems = append(problems, fmt.Sprintf("can't reach the broker at %s, and so can't use its nodes", u.Address))
+		} else {
+			problems = append(problems, fmt.Sprintf("reaches the broker at %s only through the one at %s", u.Address, u.Via))
+		}
+	}
+	return strings.Join(problems, "; it ")
 }
 
 func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {

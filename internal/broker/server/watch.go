@@ -2,6 +2,9 @@ package server
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -36,6 +39,9 @@ func (s schedulerAPI) WatchGrants(ctx context.Context, r *pb.WatchGrantsRequest,
 	defer watchers.Release(1)
 	w := newFeedWriter(ctx, stream)
 	send := func(feed api.Feed) error { return w.send(apipb.FeedTo(feed)) }
+	if r.GetPeer() != "" {
+		return s.watchPeer(ctx, r.GetPeer(), r.GetPool(), w.send)
+	}
 	if r.GetLocal() || callerOf(ctx).local {
 		return s.watchHere(ctx, r.GetPool(), send)
 	}
@@ -148,25 +154,49 @@ func (s *server) follow(ctx context.Context, b api.Broker, pool string, inbox ch
 
 // followOnce reports whether it posted anything.
 func (s *server) followOnce(ctx context.Context, b api.Broker, pool string, inbox chan<- news) (posted bool) {
+	_ = s.readFeed(ctx, b, pool, func(m *pb.WatchGrantsResponse) error { // However it ends, the caller asks again.
+		feed, err := apipb.FeedFrom(m)
+		if err == nil {
+			err = post(ctx, inbox, news{from: b, feed: feed})
+		}
+		posted = posted || err == nil
+		return err
+	})
+	return posted
+}
+
+// watchPeer passes on the feed of a broker that the caller can't reach. It dials only a broker that the ledger lists.
+func (s *server) watchPeer(ctx context.Context, address, pool string, send func(*pb.WatchGrantsResponse) error) error {
+	for _, b := range s.others(ctx) {
+		if b.Address == address {
+			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("watch broker %s: %w", b.Name, s.readFeed(ctx, b, pool, send)))
+		}
+	}
+	return connect.NewError(connect.CodeNotFound, errors.New("peer: no other live broker has that address"))
+}
+
+// readFeed gives each message of a peer's feed to use, and returns why that stopped.
+func (s *server) readFeed(ctx context.Context, b api.Broker, pool string, use func(*pb.WatchGrantsResponse) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(forwardTimeout, cancel)
 	defer silence.Stop()
 	stream, err := s.peers.at(b.Address).WatchGrants(ctx, &pb.WatchGrantsRequest{Pool: pool})
 	if err != nil {
-		return false
+		return err
 	}
 	defer func() { _ = stream.Close() }()
 	for stream.Receive() {
 		silence.Stop() // Waiting for a slow reader is no silence of the peer's.
-		feed, err := apipb.FeedFrom(stream.Msg())
-		if err != nil || post(ctx, inbox, news{from: b, feed: feed}) != nil {
-			break
+		if err := use(stream.Msg()); err != nil {
+			return err
 		}
-		posted = true
 		silence.Reset(feedSilence)
 	}
-	return posted
+	if err := stream.Err(); err != nil {
+		return err
+	}
+	return io.ErrUnexpectedEOF
 }
 
 func post(ctx context.Context, inbox chan<- news, n news) error {

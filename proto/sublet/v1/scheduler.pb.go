@@ -627,7 +627,10 @@ type WatchGrantsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pool  string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
 	// Only this broker's own nodes. A client that sets it must watch every broker, and merge their streams.
-	Local         bool `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
+	Local bool `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
+	// The address of a listed broker that the client can't reach. This broker passes on the stream of that one's own
+	// nodes, and ends it when that one falls silent. Allocate on those nodes without `local`.
+	Peer          string `protobuf:"bytes,3,opt,name=peer,proto3" json:"peer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +677,13 @@ func (x *WatchGrantsRequest) GetLocal() bool {
 		return x.Local
 	}
 	return false
+}
+
+func (x *WatchGrantsRequest) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
 }
 
 type WatchGrantsResponse struct {
@@ -1948,10 +1958,11 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x0fGetGrantRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\":\n" +
 	"\x10GetGrantResponse\x12&\n" +
-	"\x05grant\x18\x01 \x01(\v2\x10.sublet.v1.GrantR\x05grant\">\n" +
+	"\x05grant\x18\x01 \x01(\v2\x10.sublet.v1.GrantR\x05grant\"R\n" +
 	"\x12WatchGrantsRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
-	"\x05local\x18\x02 \x01(\bR\x05local\"\xfa\x01\n" +
+	"\x05local\x18\x02 \x01(\bR\x05local\x12\x12\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xfa\x01\n" +
 	"\x13WatchGrantsResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12(\n" +

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/internal/base/jsoncodec"
 	"sublet.example/sublet/internal/base/tlslisten"
 	"sublet.example/sublet/internal/batch/queue"
@@ -21,6 +22,7 @@ import (
 	"sublet.example/sublet/internal/batch/upstream"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/raftlog"
+	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
 	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
@@ -174,7 +176,13 @@ func (s service) Cancel(ctx context.Context, m *pb.CancelRequest) (*pb.CancelRes
 }
 
 func (s service) GetReplica(context.Context, *pb.GetReplicaRequest) (*pb.GetReplicaResponse, error) {
-	return s.scheduler.standing(), nil
+	reply := s.scheduler.standing()
+	s.scheduler.Do(func(now mono.Time, core *session.Core) {
+		if problem := queue.BrokerProblem(now, core); problem != "" {
+			reply.BrokerProblem = "it " + problem
+		}
+	})
+	return reply, nil
 }
 
 func invalid(field, format string, args ...any) error {

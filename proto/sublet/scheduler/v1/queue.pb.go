@@ -906,7 +906,9 @@ type GetReplicaResponse struct {
 	Changes        uint64 `protobuf:"varint,4,opt,name=changes,proto3" json:"changes,omitempty"`
 	ReachesBrokers bool   `protobuf:"varint,5,opt,name=reaches_brokers,json=reachesBrokers,proto3" json:"reaches_brokers,omitempty"`
 	// The names of the replicas that have not answered it for some seconds.
-	Unreached     []string `protobuf:"bytes,6,rep,name=unreached,proto3" json:"unreached,omitempty"`
+	Unreached []string `protobuf:"bytes,6,rep,name=unreached,proto3" json:"unreached,omitempty"`
+	// For people: which live brokers do not answer the leader, and whether it still uses their nodes. Empty if all do.
+	BrokerProblem string `protobuf:"bytes,7,opt,name=broker_problem,json=brokerProblem,proto3" json:"broker_problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +985,13 @@ func (x *GetReplicaResponse) GetUnreached() []string {
 	return nil
 }
 
+func (x *GetReplicaResponse) GetBrokerProblem() string {
+	if x != nil {
+		return x.BrokerProblem
+	}
+	return ""
+}
+
 var File_sublet_scheduler_v1_queue_proto protoreflect.FileDescriptor
 
 const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
@@ -1046,14 +1055,15 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"?\n" +
 	"\x0eCancelResponse\x12-\n" +
 	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\"\x13\n" +
-	"\x11GetReplicaRequest\"\xb9\x01\n" +
+	"\x11GetReplicaRequest\"\xe0\x01\n" +
 	"\x12GetReplicaResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
 	"\achanges\x18\x04 \x01(\x04R\achanges\x12'\n" +
 	"\x0freaches_brokers\x18\x05 \x01(\bR\x0ereachesBrokers\x12\x1c\n" +
-	"\tunreached\x18\x06 \x03(\tR\tunreached*\xba\x01\n" +
+	"\tunreached\x18\x06 \x03(\tR\tunreached\x12%\n" +
+	"\x0ebroker_problem\x18\a \x01(\tR\rbrokerProblem*\xba\x01\n" +
 	"\tTaskState\x12\x1a\n" +
 	"\x16TASK_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11TASK_STATE_QUEUED\x10\x01\x12\x17\n" +

@@ -10,8 +10,15 @@ type Sharing struct {
 	Patience time.Duration
 }
 
-// DefaultPatience holds for a pool that overcommits, if its policy does not say.
-const DefaultPatience = 10 * time.Minute
+// The bounds of a pool's or a task's patience. A container's share is measured over a minute, so less would mean little.
+const (
+	MinPatience     = 2 * time.Minute
+	DefaultPatience = 10 * time.Minute
+	MaxPatience     = 24 * time.Hour
+)
+
+// DefaultSharing is the terms of a pool whose policy sets none.
+var DefaultSharing = Sharing{Patience: DefaultPatience}
 
 // Overcommits reports whether a node may admit more CPU requests than it has idle cores.
 func (s Sharing) Overcommits() bool { return s.Patience > 0 }

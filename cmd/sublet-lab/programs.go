@@ -16,7 +16,7 @@ import (
 )
 
 type benchProgramsCmd struct {
-	Contenders []programs.Contender `env:"-" default:"cpu.idle,sublet" placeholder:"WAY" help:"What runs batch, after the services have run alone (default: ${default}). Also koordinator. sublet+targets declares the services' targets, and sublet+probe adds a probe for nginx. sublet+overcommit sets that policy. sublet:DIR runs the programs in DIR. cpu.idle:tasks=4:quota=0.9 runs so many tasks under that share of the idle CPU."`
+	Contenders []programs.Contender `env:"-" default:"cpu.idle,sublet" placeholder:"WAY" help:"What runs batch, after the services have run alone (default: ${default}). Also koordinator. sublet+targets declares the services' targets, and sublet+probe adds a probe for nginx. sublet+no-overcommit turns overcommit off. sublet:DIR runs the programs in DIR. cpu.idle:tasks=4:quota=0.9 runs so many tasks under that share of the idle CPU."`
 	Runs       int                  `env:"-" default:"1" placeholder:"N" help:"Run each contender this many times (default: ${default})."`
 	Nodes      int                  `env:"-" default:"1" placeholder:"N" help:"Do all of that on so many nodes at once (default: ${default})."`
 	Quick      bool                 `env:"-" help:"For tuning: warm up for 10 s, make each phase and the rush 8 s, and value the tasks roughly."`

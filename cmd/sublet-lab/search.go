@@ -19,16 +19,16 @@ import (
 )
 
 type searchCmd struct {
-	Seed       uint64 `env:"-" default:"1" placeholder:"N" help:"The first seed (default: ${default})."`
-	Count      uint64 `env:"-" default:"1000" placeholder:"N" help:"How many seeds to try (default: ${default})."`
-	CPUs       uint16 `name:"cpus" env:"-" placeholder:"N" help:"Use at most this many CPUs."`
-	Surges     bool   `env:"-" xor:"kind" help:"Draw harsh surges, spikes and rollouts in place of the protocol's faults, and sum up harvest and guards too."`
-	Rushes     bool   `env:"-" xor:"kind" help:"Like --surges, but draw one milder rush, with no rollout and no fault."`
-	Hostile    bool   `env:"-" help:"Put a random, hostile planner inside the envelope, in place of Sublet's."`
-	Overcommit bool   `env:"-" help:"Lend as a pool that overcommits CPU does."`
-	Verbose    bool   `env:"-" help:"Print a line for each seed, not only for the first failures."`
-	Show       bool   `env:"-" help:"Try only the first seed, and print its scenario, its events and its report."`
-	Node       string `env:"-" placeholder:"NAME" help:"Like --show, but print only this node's events, and each of its steps."`
+	Seed         uint64 `env:"-" default:"1" placeholder:"N" help:"The first seed (default: ${default})."`
+	Count        uint64 `env:"-" default:"1000" placeholder:"N" help:"How many seeds to try (default: ${default})."`
+	CPUs         uint16 `name:"cpus" env:"-" placeholder:"N" help:"Use at most this many CPUs."`
+	Surges       bool   `env:"-" xor:"kind" help:"Draw harsh surges, spikes and rollouts in place of the protocol's faults, and sum up harvest and guards too."`
+	Rushes       bool   `env:"-" xor:"kind" help:"Like --surges, but draw one milder rush, with no rollout and no fault."`
+	Hostile      bool   `env:"-" help:"Put a random, hostile planner inside the envelope, in place of Sublet's."`
+	NoOvercommit bool   `env:"-" help:"Lend as a pool with 'overcommit: false' does."`
+	Verbose      bool   `env:"-" help:"Print a line for each seed, not only for the first failures."`
+	Show         bool   `env:"-" help:"Try only the first seed, and print its scenario, its events and its report."`
+	Node         string `env:"-" placeholder:"NAME" help:"Like --show, but print only this node's events, and each of its steps."`
 }
 
 // failuresShown is how many failures a search describes, unless it is verbose.
@@ -42,7 +42,9 @@ func (c *searchCmd) draw(seed uint64) replay.Trial {
 		draw = replay.DrawRush
 	}
 	t := draw(seed)
-	t.Overcommit = c.Overcommit
+	if c.NoOvercommit {
+		t = t.WithoutOvercommit()
+	}
 	if c.Hostile {
 		return t.Hostile()
 	}

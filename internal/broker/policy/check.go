@@ -58,15 +58,18 @@ func (d *Document) checkPools(f field) []*Pool {
 	return append(pools, rest)
 }
 
-// checkSharing leaves overcommit off unless a pool asks. It doubles harvest in a rush and all but ends kills for CPU, so turn it on
-// where memory is plentiful. Where it is not, the added starts are mostly killed for their small pages (journal/overcommit.md).
+// checkSharing overcommits unless the pool says otherwise. No container waits under no_squeeze, so that says so too.
 func checkSharing(f field, d *PoolDoc) grant.Sharing {
-	if !d.Overcommit {
-		f.key("patience").check(d.Patience == "", "needs overcommit: true")
+	overcommit := !d.NoSqueeze
+	if d.Overcommit != nil {
+		overcommit = *d.Overcommit
+	}
+	if !overcommit {
+		f.key("patience").check(d.Patience == "", "can't go with overcommit: false or no_squeeze")
 		return grant.Sharing{}
 	}
 	f.key("overcommit").check(!d.NoSqueeze, "can't go with no_squeeze, under which no container waits")
-	return grant.Sharing{Patience: f.key("patience").duration(d.Patience, grant.DefaultPatience, 2*time.Minute, 24*time.Hour)}
+	return grant.Sharing{Patience: f.key("patience").duration(d.Patience, grant.DefaultPatience, grant.MinPatience, grant.MaxPatience)}
 }
 
 func checkPool(f field, d *PoolDoc, stopAll bool) *Pool {

@@ -36,7 +36,7 @@ type PoolDoc struct {
 	Reserve      AmountDoc         `yaml:"reserve,omitempty,flow"`
 	Total        AmountDoc         `yaml:"total,omitempty,flow"`
 	Grace        string            `yaml:"grace,omitempty"`
-	Overcommit   bool              `yaml:"overcommit,omitempty"`
+	Overcommit   *bool             `yaml:"overcommit,omitempty"`
 	Patience     string            `yaml:"patience,omitempty"`
 	NoSqueeze    bool              `yaml:"no_squeeze,omitempty"`
 	Cordon       bool              `yaml:"cordon,omitempty"`

@@ -103,5 +103,8 @@ func (p *Pool) Lease() grant.Lease { return p.standing.Lease }
 // Total returns the most that the pool's containers may request together.
 func (p *Pool) Total() grant.Total { return p.standing.Total }
 
+// Sharing returns the terms on which the pool's nodes lend CPU.
+func (p *Pool) Sharing() grant.Sharing { return p.standing.Sharing }
+
 // Timed reports whether the pool's Rules depend on the time.
 func (p *Pool) Timed() bool { return len(p.calendar)+len(p.overrides) > 0 }

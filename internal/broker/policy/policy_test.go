@@ -76,16 +76,16 @@ func TestBadPolicyIsRefusedByField(t *testing.T) {
 	pool := func(keys string) string { return "pools: [{name: default, " + keys + "}]" }
 	window := func(keys string) string { return pool("calendar: [{cap: {cpu: 1}, " + keys + "}]") }
 	for source, want := range map[string]string{
-		"[]":                                   "",
-		"pool: []":                             "",
-		"format: 2":                            "format",
-		"stop: perhaps":                        "stop",
-		"pools: {}":                            "pools",
-		"pools: [{match: {a: b}}]":             "pools[0].name",
-		"pools: [{name: a}]":                   "pools[0].match",
-		"pools: [&a {name: default}, *a]":      "pools[1]",
-		pool("patience: 5m"):                   "pools[0].patience",
-		pool("overcommit: true, patience: 1s"): "pools[0].patience",
+		"[]":                                       "",
+		"pool: []":                                 "",
+		"format: 2":                                "format",
+		"stop: perhaps":                            "stop",
+		"pools: {}":                                "pools",
+		"pools: [{match: {a: b}}]":                 "pools[0].name",
+		"pools: [{name: a}]":                       "pools[0].match",
+		"pools: [&a {name: default}, *a]":          "pools[1]",
+		pool("overcommit: false, patience: 5m"):    "pools[0].patience",
+		pool("overcommit: true, patience: 1s"):     "pools[0].patience",
 		pool("overcommit: true, no_squeeze: true"): "pools[0].overcommit",
 		pool("match: {a: b}"):                      "pools[0].match",
 		pool("cap: {gpu: 1}"):                      "pools[0].cap",
@@ -236,7 +236,9 @@ func FuzzParse(f *testing.F) {
 }
 
 func TestOnlyAPoolThatOvercommitsHasPatience(t *testing.T) {
-	for rules, want := range map[string]time.Duration{"": 0, "overcommit: true": 10 * time.Minute, "overcommit: true, patience: 1h": time.Hour} {
+	for rules, want := range map[string]time.Duration{
+		"": 10 * time.Minute, "overcommit: true": 10 * time.Minute, "patience: 1h": time.Hour, "overcommit: false": 0, "no_squeeze: true": 0,
+	} {
 		r := parse(t, "pools: [{name: default, "+rules+"}]").PoolOf(nil).Rules(Onset{}, time.Time{})
 		equal(t, rules, r.Sharing.Patience, want)
 	}

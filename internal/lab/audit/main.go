@@ -57,7 +57,7 @@ func untilSignal() (context.Context, context.CancelFunc) {
 
 // SuiteFlag is the kind of run.
 type SuiteFlag struct {
-	Suite record.Suite `default:"faults" enum:"faults,squeeze,surges,operations,moves,backup,snapshot,tasks,jobs,queue,isolation" help:"The kind of run: ${enum}."`
+	Suite record.Suite `default:"faults" enum:"faults,squeeze,overcommit,surges,operations,moves,backup,snapshot,tasks,jobs,queue,isolation" help:"The kind of run: ${enum}."`
 }
 
 type runCommand struct {
@@ -68,7 +68,7 @@ type runCommand struct {
 	Images   bool   `help:"Run most containers from an image. It needs containerd."`
 	Probe    bool   `help:"Give each agent a probe of a health page, which is quick however busy the service is."`
 	Store    bool   `help:"Keep output in a store: a folder that the agents and brokers share."`
-	Lone     bool   `help:"Make every task so large that a node holds only one. It goes with --suite squeeze."`
+	Lone     bool   `help:"Make every task so large that a node holds only one. It goes with --suite squeeze or overcommit."`
 	Seed     uint64 `default:"1" help:"It draws the faults, the surges and the tasks."`
 	Nodes    int    `default:"4" help:"How many there are."`
 	Cores    int    `default:"1" help:"Of each node, which has 2 GiB for each."`
@@ -84,8 +84,11 @@ func (c *runCommand) Run() error {
 	if c.Short && c.Suite != record.Faults {
 		return errors.New("--short goes only with --suite faults")
 	}
-	if c.Lone && c.Suite != record.Squeeze {
-		return errors.New("--lone goes only with --suite squeeze")
+	if c.Lone && !c.Suite.Squeezes() {
+		return errors.New("--lone goes only with --suite squeeze or overcommit")
+	}
+	if c.From != "" && c.Suite == record.Squeeze {
+		return errors.New("--from does not go with --suite squeeze, whose policy an older program refuses; use --suite overcommit")
 	}
 	ctx, stop := untilSignal()
 	defer stop()

@@ -113,7 +113,7 @@ func (c *schedulerCommand) Run() error {
 	finish, stop := untilSignal()
 	defer stop()
 	settings := driver.Settings{Certs: c.Certs, Brokers: c.Brokers, Records: c.Records, Rate: c.Rate, Longest: c.Longest, Seed: c.Seed,
-		Hungry: c.Suite == record.Squeeze || c.Suite == record.Surges, Image: c.Image, Lone: c.Lone}
+		Hungry: c.Suite.Squeezes() || c.Suite == record.Surges, Image: c.Image, Lone: c.Lone}
 	if c.Suite == record.Jobs {
 		beside := filepath.Dir(c.Certs)
 		user, err := driver.NewJobUser(settings, c.Queues, filepath.Join(beside, rig.Owner), filepath.Join(beside, rig.Stranger))

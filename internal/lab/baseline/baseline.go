@@ -11,17 +11,15 @@ import (
 	"slices"
 	"strings"
 
-	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/planner"
 )
 
-// Names lists the policies, Sublet's own two first.
-var Names = []string{"sublet", "overcommit", "cpu.idle", "static", "koordinator", "koordinator-tuned", "katalyst"}
+// Names lists the policies, Sublet's own first.
+var Names = []string{"sublet", "cpu.idle", "static", "koordinator", "koordinator-tuned", "katalyst"}
 
 // IsPeer reports whether a policy is one of the baselines.
 func IsPeer(name string) bool {
-	return slices.Contains(Names[2:], name) || strings.HasPrefix(name, thresholdsPrefix)
+	return slices.Contains(Names[1:], name) || strings.HasPrefix(name, thresholdsPrefix)
 }
 
 // Lookup returns the policy of the given name. Only koordinator-tuned depends on the scenario's name.
@@ -30,8 +28,6 @@ func Lookup(name, scenario string) (planner.Maker, error) {
 	switch name {
 	case "sublet":
 		return planner.New, nil
-	case "overcommit":
-		return Overcommit(planner.New), nil
 	case "cpu.idle":
 		return func([]byte) planner.Policy { return plainIdle{} }, nil
 	case "static":
@@ -52,16 +48,4 @@ func Lookup(name, scenario string) (planner.Maker, error) {
 		return nil, fmt.Errorf("policy: %w", err)
 	}
 	return t.maker(), nil
-}
-
-// Overcommit has a policy lend as in a pool that overcommits CPU.
-func Overcommit(inner planner.Maker) planner.Maker {
-	return func(history []byte) planner.Policy { return overcommit{inner(history)} }
-}
-
-type overcommit struct{ planner.Policy }
-
-func (p overcommit) Decide(s *host.Sample, containers []host.Container, d *planner.Decision) {
-	d.Sharing.Patience = grant.DefaultPatience
-	p.Policy.Decide(s, containers, d)
 }

@@ -85,11 +85,16 @@ func Demo(ctx context.Context, out io.Writer, length time.Duration, real bool) (
 }
 
 // setDemoPolicy makes the user's pool, before any node attaches.
-func (r *Run) setDemoPolicy(ctx context.Context) error {
-	p, err := broker.NextPolicy(ledger.Policy{}, demoPolicy, time.Now())
-	if p.Author = "demo"; err == nil {
-		_, err = r.ledger.Commit(ctx, &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: p}})
+func (r *Run) setDemoPolicy(ctx context.Context) error { return r.setPolicy(ctx, "demo", demoPolicy) }
+
+// setPolicy gives a new cluster its first policy.
+func (r *Run) setPolicy(ctx context.Context, author, source string) error {
+	p, err := broker.NextPolicy(ledger.Policy{}, source, time.Now())
+	if err != nil {
+		return err
 	}
+	p.Author = author
+	_, err = r.ledger.Commit(ctx, &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: p}})
 	return err
 }
 

@@ -163,9 +163,23 @@ func (r *Run) close() (err error) {
 	return err
 }
 
+// setSharing turns overcommit off in the fleet's policy, if the scenario says so.
+func (r *Run) setSharing(ctx context.Context) error {
+	if r.scenario.Sharing.Overcommits() || r.index != centre {
+		return nil
+	}
+	if err := r.awaitLedger(ctx); err != nil {
+		return err
+	}
+	return r.setPolicy(ctx, "bench", "pools: [{name: "+pool+", overcommit: false}]")
+}
+
 // perform starts the workers, sees them through the scenario and its tail, and ends them. It returns when the run ended.
 func (r *Run) perform(ctx context.Context, drained func(context.Context) error) (time.Duration, error) {
 	if err := r.launchCluster(ctx); err != nil {
+		return 0, err
+	}
+	if err := r.setSharing(ctx); err != nil {
 		return 0, err
 	}
 	if err := r.launchLoad(ctx); err != nil {

@@ -27,10 +27,9 @@ const onePoolSeeds = 2_000_000
 //
 // The table of seeds that found bugs depends on what a seed draws, so new kinds of trouble go to higher seeds only.
 type Trial struct {
-	Overcommit bool // Its pool overcommits CPU.
-	Seed       uint64
-	Scenario   string // As a file would have it.
-	Mischief   Mischief
+	Seed     uint64
+	Scenario string // As a file would have it.
+	Mischief Mischief
 	// MayStandEmpty says that a node may rightly lend nothing to the end, so that it is no sign of a failure to recover.
 	MayStandEmpty bool
 

@@ -93,7 +93,7 @@ type ruleTrial struct {
 	rule                     badRule // Nil is Sublet's own, with no overcommit.
 }
 
-func (c ruleTrial) play(t *testing.T, policy string) *report.Report {
+func (c ruleTrial) play(t *testing.T, terms grant.Sharing) *report.Report {
 	t.Helper()
 	s, err := scenario.Parse("rule", fmt.Appendf(nil, `name: rule
 seed: 1
@@ -115,9 +115,10 @@ batch:
 	if err != nil {
 		t.Fatal(err)
 	}
+	s.Sharing = terms
 	o := Options{CPUs: 1}
 	if c.rule != nil {
-		o.Policy, o.Lending = policy, func([]byte) planner.Policy { return &badAgent{rule: c.rule} }
+		o.Policy, o.Lending = "bad", func([]byte) planner.Policy { return &badAgent{rule: c.rule} }
 	}
 	r, err := Run(t.Context(), s, o)
 	if err != nil {
@@ -252,10 +253,10 @@ func TestEachGuardCatchesARuleThatHoardsOrStalls(t *testing.T) {
 	for name, c := range badRules {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for policy, want := range map[string]string{"bad-overcommit": c.breaks, "bad": c.plain} {
-				r := c.play(t, policy)
+			for terms, want := range map[grant.Sharing]string{grant.DefaultSharing: c.breaks, {}: c.plain} {
+				r := c.play(t, terms)
 				if got := strings.Join(verdict(r), " "); got != want || r.Containers.Acknowledged == 0 {
-					t.Errorf("as %s it broke %q, want %q: %+v, %+v", policy, got, want, r.Guards, r.Evidence)
+					t.Errorf("under %+v it broke %q, want %q: %+v, %+v", terms, got, want, r.Guards, r.Evidence)
 				}
 			}
 		})
@@ -265,7 +266,7 @@ func TestEachGuardCatchesARuleThatHoardsOrStalls(t *testing.T) {
 // These rules stay inside every window of the other guards.
 func TestTurnaroundShowsARuleThatNoOtherGuardCatches(t *testing.T) {
 	steady := ruleTrial{load: busyLoad, duration: 20 * time.Minute, length: time.Minute, perHour: "30"}
-	own := steady.play(t, "").Turnaround
+	own := steady.play(t, grant.Sharing{}).Turnaround
 	for name, rule := range map[string]badRule{
 		"it lets work run for 25 s in each 8 minutes": func(l look) {
 			if phase := l.age % (8 * time.Minute); phase > 25*time.Second {
@@ -276,7 +277,7 @@ func TestTurnaroundShowsARuleThatNoOtherGuardCatches(t *testing.T) {
 		"it kills each container after a few seconds": func(l look) { l.killAt(9 * time.Second) },
 	} {
 		steady.rule = rule
-		r := steady.play(t, "bad-overcommit")
+		r := steady.play(t, grant.DefaultSharing)
 		if got := r.Turnaround; len(verdict(r)) > 0 || got.Count != own.Count || got.P50 < 3*own.P50 || got.P99 < 3*own.P99 {
 			t.Errorf("%s: it broke %v, and the turnaround is %+v, where Sublet's is %+v", name, verdict(r), got, own)
 		}

@@ -7,14 +7,14 @@ import (
 	"testing"
 )
 
-// onKinderMachine counts no threads, and makes sweeps cheap. The seeds and scenarios that found bugs found them there.
+// onKinderMachine counts no threads, makes sweeps cheap, and does not overcommit. The seeds and scenarios that found bugs found them there.
 func (t Trial) onKinderMachine() Trial {
 	before, after, found := strings.Cut(t.Scenario, "\nbatch:\n")
 	if !found {
 		panic("the trial has no batch of the usual form")
 	}
 	t.Scenario = before + "\nbatch:\n  threads_per_core: 0\n  sweep_cost: 0.6\n" + after
-	return t
+	return t.WithoutOvercommit()
 }
 
 // runOnBothMachines runs a trial as it is, and on the kinder machine.

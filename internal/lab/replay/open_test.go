@@ -60,13 +60,13 @@ func TestAHoveringLoadTurnsAGrantAtMostTwentyTimesAnHour(t *testing.T) {
 }
 
 func TestAnUnprobedServiceThatOnlyJustMeetsItsTargetAloneMeetsItBesideBatch(t *testing.T) {
-	_, err := DrawSurge(6400230).Run(t.Context(), Options{})
+	_, err := DrawSurge(6400230).WithoutOvercommit().Run(t.Context(), Options{})
 	knownbug.Shows(t, "unprobed-service-near-its-target", "^restore on rollout-", err)
 }
 
 func TestAWipedNodeLendsAgainSoonAfterTheLastFault(t *testing.T) {
 	for _, seed := range []uint64{881666, 901608} {
-		_, err := Draw(seed).Run(t.Context(), Options{})
+		_, err := Draw(seed).WithoutOvercommit().Run(t.Context(), Options{})
 		knownbug.Shows(t, "wiped-node-returns-late", "^no recovery: the scheduler has no grant of epoch ", err)
 	}
 }
@@ -82,11 +82,11 @@ func TestVictimsWithSmallPagesAreGoneBeforeTheLeaseHasFaded(t *testing.T) {
 	if _, err := Draw(3408770).onKinderMachine().Run(t.Context(), Options{}); err != nil {
 		t.Errorf("with pages that were made huge: %v", err)
 	}
-	_, err := Draw(3408770).Run(t.Context(), Options{})
+	_, err := Draw(3408770).WithoutOvercommit().Run(t.Context(), Options{})
 	knownbug.Shows(t, "victims-outlast-the-fade", "^over_grant on ", err)
 }
 
 func TestSweepsKeepWithinTheGrantOfAnAgentThatHasJustRestarted(t *testing.T) {
-	_, err := Draw(3414846).Run(t.Context(), Options{})
+	_, err := Draw(3414846).WithoutOvercommit().Run(t.Context(), Options{})
 	knownbug.Shows(t, "sweeps-outlast-the-grant", "^over_grant on .* batch used", err)
 }

@@ -4,14 +4,16 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/lab/judge/report"
 )
 
-// cpuBound plays two nodes whose tasks need next to no memory, under a load of the given points.
-func cpuBound(t *testing.T, overcommit bool, duration, points string) *report.Report {
-	t.Helper()
-	r, err := Trial{MayStandEmpty: true, Overcommit: overcommit, Scenario: fmt.Sprintf(`name: cpu
+// cpuTrial has two nodes whose tasks need next to no memory, under a load of the given points.
+func cpuTrial(overcommit bool, duration, points string) Trial {
+	return Trial{MayStandEmpty: true, Scenario: fmt.Sprintf(`name: cpu
+overcommit: %v
 seed: 1
 duration: %s
 warmup: 1m
@@ -27,7 +29,13 @@ batch:
   per_hour: backlog
   tasks:
     - {share: 1, cpu: 1, memory: 64Mi, median: 3m, sigma: 0.3, max: 5m}
-`, duration, points)}.Run(t.Context(), Options{})
+`, overcommit, duration, points)}
+}
+
+// cpuBound plays a cpuTrial, and requires the guards of waiting to hold.
+func cpuBound(t *testing.T, overcommit bool, duration, points string) *report.Report {
+	t.Helper()
+	r, err := cpuTrial(overcommit, duration, points).Run(t.Context(), Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -68,7 +76,6 @@ func TestALoadJustUnderTwoThirdsLeavesEachContainerAThird(t *testing.T) {
 func TestNoPromiseBreaksInAPoolThatOvercommits(t *testing.T) {
 	for _, seed := range []uint64{8, 9, 28, 34, 120} { // Each once started work on cores that were not idle.
 		for _, trial := range []Trial{DrawSurge(seed), DrawSurge(seed).Hostile()} {
-			trial.Overcommit = true
 			if err := trial.runOnBothMachines(t); err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
@@ -78,7 +85,7 @@ func TestNoPromiseBreaksInAPoolThatOvercommits(t *testing.T) {
 
 // With no probe, the quota leaves unlike services much of the idle CPU. What it does allow must still be filled.
 func TestTheOfferRisesUnderAQuotaToo(t *testing.T) {
-	r, err := Trial{Overcommit: true, Scenario: `name: unprobed
+	r, err := Trial{Scenario: `name: unprobed
 seed: 1
 duration: 5m
 warmup: 1m
@@ -101,5 +108,23 @@ batch:
 	}
 	if r.Harvest < 0.6 {
 		t.Errorf("the harvest is %.2f", r.Harvest)
+	}
+}
+
+func TestAFleetPolicySetsTheTermsThatARunIsPlayedAndJudgedBy(t *testing.T) {
+	trial := cpuTrial(true, "5m", "[[0s, 0.3], [90s, 0.3], [91s, 0.9], [290s, 0.9], [291s, 0.3]]")
+	for rule, patience := range map[string]time.Duration{"overcommit: false": 0, "patience: 2m": 2 * time.Minute, "grace: 1m": grant.DefaultPatience} {
+		trial.Mischief.Policies = []PolicyChange{{Source: "pools: [{name: default, " + rule + "}]"}}
+		r, err := trial.Run(t.Context(), Options{})
+		if err != nil {
+			t.Fatalf("%s: %v", rule, err)
+		}
+		var limit float64
+		if i := slices.IndexFunc(r.Guards, func(g report.Guard) bool { return g.Name == "longest_held_s" }); i >= 0 {
+			limit = r.Guards[i].Limit
+		}
+		if killed := r.KilledByReason["reclaimed_cpu"]; limit != patience.Seconds() || (killed == 0) != (patience == grant.DefaultPatience) {
+			t.Errorf("%s: containers might be held for %v s, and %d were killed for CPU", rule, limit, killed)
+		}
 	}
 }

@@ -60,7 +60,15 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, 
 	head := simnode.Describe(s, history.Replay, o.Policy, cmp.Or(o.Scale, 1))
 	head.Skipped = skipped(s)
 	var summary *report.Summary
-	var err error
+	judged, err := judgedSharing(o.Mischief.Policies)
+	if err != nil {
+		return nil, err
+	}
+	if s.Sharing.Overcommits() {
+		head.Sharing = judged
+	} else {
+		o.Lending = neverOvercommitting(o.Lending)
+	}
 	if head.Clusters, err = Clusters(s, o); head.Clusters > 1 {
 		summary, err = runClusters(ctx, s, head, o)
 	} else if err == nil {

@@ -13,7 +13,6 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/broker/policy"
-	"sublet.example/sublet/internal/lab/baseline"
 	"sublet.example/sublet/internal/lab/judge/report"
 	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/internal/link"
@@ -47,13 +46,8 @@ func (t Trial) Run(ctx context.Context, o Options) (r *report.Report, err error)
 	if err != nil {
 		return nil, err
 	}
-	switch {
-	case t.hostile && t.Overcommit:
-		o.Policy, o.Lending = "hostile-overcommit", baseline.Overcommit(planner.Bounded(hostileMaker(t.Seed)))
-	case t.hostile:
+	if t.hostile {
 		o.Policy, o.Lending = "hostile", planner.Bounded(hostileMaker(t.Seed))
-	case t.Overcommit:
-		o.Policy, o.Lending = "overcommit", baseline.Overcommit(planner.New)
 	}
 	watch := recovery{mayStandEmpty: t.MayStandEmpty}
 	var rules ledgerRules

@@ -69,7 +69,7 @@ func Parse(path string, text []byte) (*Scenario, error) {
 }
 
 func readScenario(v value) *Scenario {
-	key := v.keys("name", "seed", "duration", "warmup", "brokers", "counters", "fleet", "batch", "faults")
+	key := v.keys("name", "seed", "duration", "warmup", "brokers", "counters", "overcommit", "fleet", "batch", "faults")
 	s := &Scenario{
 		Name:     name(key("name")),
 		Seed:     1,
@@ -84,6 +84,9 @@ func readScenario(v value) *Scenario {
 		})
 	}
 	s.NoisyCounters = !key("counters").given() || oneOf(key("counters"), []string{"smooth", "noisy"}) == "noisy"
+	if switchedOn(key("overcommit")) {
+		s.Sharing = grant.DefaultSharing
+	}
 	key("warmup").check(s.Warmup < s.Duration, "must be shorter than the duration, which includes it")
 	names := map[string]bool{}
 	s.Fleet = list(key("fleet"), 1, maxItems, func(v value) Group {

@@ -24,6 +24,8 @@ type Scenario struct {
 	Faults   []Fault
 	// NoisyCounters makes the services' CPU counters vary with the luck of arrivals, as a real kernel's do.
 	NoisyCounters bool
+	// Sharing is the terms that the pool lends on, and that the run is judged by.
+	Sharing grant.Sharing
 }
 
 // Group is a number of like nodes.

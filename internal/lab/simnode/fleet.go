@@ -7,7 +7,6 @@ package simnode
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -59,10 +58,7 @@ func NewFleet(s *scenario.Scenario) *Fleet {
 func Describe(s *scenario.Scenario, mode history.Mode, policy string, scale float64) *history.Run {
 	run := &history.Run{
 		Name: s.Name, Mode: mode, Policy: policy, Seed: int64(s.Seed), Scale: scale,
-		Duration: s.Duration, Warmup: s.Warmup, Members: 3,
-	}
-	if strings.HasSuffix(policy, "overcommit") {
-		run.Sharing.Patience = grant.DefaultPatience
+		Duration: s.Duration, Warmup: s.Warmup, Members: 3, Sharing: s.Sharing,
 	}
 	if s.Brokers < run.Members {
 		run.Members = 1

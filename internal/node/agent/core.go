@@ -82,6 +82,9 @@ func New(cfg Config, h host.Host, policy planner.Maker, out Out) *Core {
 		peer: peer{patience: link.Silence, reported: map[container.ID]struct{}{}},
 	}
 	c.decision.Usage.Reserve.Memory, c.decision.Inherited = armed.Reserve, armed
+	if armed.LeaseStart == 0 { // No broker has given this machine any terms yet.
+		armed.Sharing = grant.DefaultSharing
+	}
 	c.terms.Sharing, c.decision.Sharing = armed.Sharing, armed.Sharing
 	c.count(h.Containers())
 	c.amount = c.allocated

@@ -82,14 +82,7 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 		e.breaker.debt += max(0, cost-e.Loan.Cost)
 	}
 	e.Starts = e.starts()
-	cores := e.offers.most
-	if e.sharing.Overcommits() {
-		cores = overcommitted(&e.Load)
-	}
-	if e.breaker.spell.open(s.At) { // What victims take from the services passes for idle.
-		cores = min(cores, max(e.offers.offered, e.breaker.clearing()))
-	}
-	e.Offer = grant.Resources{CPU: milli(cores), Memory: max(0, e.Idle-max(e.Reserve, e.grown(lookAhead)))}
+	e.Offer = grant.Resources{CPU: e.mostCPUOffer(s.At), Memory: max(0, e.Idle-max(e.Reserve, e.grown(lookAhead)))}
 }
 
 // Urgent reports whether a service is about to run out of memory, or is waiting to start.
@@ -106,9 +99,7 @@ func (b *Bounds) raceAhead() time.Duration {
 // Clamp lowers o to the bounds of the last Look. It alone sets Hurry, Clearing, WakeAt, Cache, Names, MostStarts and ClearTime.
 func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders) {
 	e.sharing = o.Sharing
-	if e.sharing.Overcommits() {
-		e.waits.count(s.At, containers)
-	}
+	e.waits.count(s.At, containers)
 	r := reclaim{Envelope: e, now: s.At, containers: containers, orders: o}
 	e.breaker.shut = e.breaker.shut && (e.breaker.open(s.At) || e.last.Clearing)
 	hurry := r.run()
@@ -152,32 +143,6 @@ func (e *Envelope) clearTime(deadline Deadline) time.Duration {
 		pace, cores = e.paceWith(e.clearIdle), min(cores, e.clearIdle)
 	}
 	return duration(max(e.Loan.longest/pace, e.Loan.Cost/cores)) + killLatency + lookAhead
-}
-
-// clampCPU leaves the services their spare cores, beside the victims, whom no quota holds.
-func (e *Envelope) clampCPU(s *host.Sample, v victims, l *host.Limits) {
-	l.CPU = min(l.CPU, milli(min(quota(&e.Load), e.ceiling.at(s.At))), s.Capacity.CPU)
-	e.breaker.taken = 0
-	if l.Hurry {
-		e.hurriedAt, e.breaker.taken = cmp.Or(e.hurriedAt, s.At), min(v.busy, e.Loan.capacity)
-		l.CPU = min(l.CPU, milli(e.breaker.idle/2-v.count))
-	} else {
-		e.hurriedAt = 0
-		l.CPU -= milli(v.killed * e.idlePace())
-	}
-	if e.stalled() && v.count > 0 {
-		e.breaker.taken = e.Loan.capacity
-	}
-	if l.Hurry && e.hurts(v.count) {
-		e.breaker.trip(s.At)
-	}
-	if e.last.Clearing && !l.Clearing { // A held start is a bad spell too.
-		e.breaker.spell.mark(e.heldAt, s.At)
-		e.breaker.trip(s.At)
-	}
-	if l.CPU < 0 || e.breaker.open(s.At) {
-		l.CPU = 0
-	}
 }
 
 // bracing reports whether a costly race is in sight, while noise could hide a bad step. The two would make one spell, and

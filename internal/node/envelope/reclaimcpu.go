@@ -12,21 +12,14 @@ import (
 // starving reports whether a container could end a minute with under a third of its request within so long. Where CPU
 // is overcommitted, it may until its patience is over.
 func (r *reclaim) starving(k *host.Container, ahead time.Duration) bool {
-	if r.sharing.Overcommits() {
-		return r.outOfPatience(k, ahead)
-	}
-	return k.Denied+ahead > mostDenied && r.now.Sub(k.Started)+ahead > time.Minute-time.Second
+	return r.cpuDeadline(r.now, k) < ahead
 }
 
 // forStarvation kills those containers.
 func (r *reclaim) forStarvation(ahead time.Duration) {
 	for i := range r.containers {
 		if k := &r.containers[i]; r.starving(k, ahead) && r.stays(k) {
-			finding := "over the last minute it had got only a third of its request"
-			if r.sharing.Overcommits() {
-				finding = "it had waited under a third of its request for its patience of " + r.sharing.Patience.String()
-			}
-			r.orders.Add(k, container.ReclaimedCPU, r.cpuReadings(finding), 0)
+			r.orders.Add(k, container.ReclaimedCPU, r.cpuReadings(r.starvedFinding(k)), 0)
 		}
 	}
 }

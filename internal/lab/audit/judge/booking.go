@@ -195,6 +195,25 @@ func amountFitsCPU(f *facts, r *Result) {
 	}
 }
 
+// targetFitsCPU: from 2 s into a surge, a linked node's target is at most 2.5 times the CPU that the service leaves.
+func targetFitsCPU(f *facts, r *Result) {
+	for node := range f.services {
+		for _, s := range f.surges(node, ofCPU) {
+			left := s[0].is.Capacity.CPU - s[0].is.Wants.CPU
+			for _, g := range f.grants[node] {
+				if g.sent < s[0].at+restoreBound+f.skew || g.at+f.skew > s[len(s)-1].at || f.mayBeUnlinked(node, g.sent, g.at) {
+					continue
+				}
+				r.Cases++
+				if 2*g.Target.CPU > 5*left {
+					r.violate(g.at, "%s: the service had left %d thousandths of a core for %v, and the target was %d", node, left, g.sent-s[0].at, g.Target.CPU)
+					break
+				}
+			}
+		}
+	}
+}
+
 // mayBeUnlinked reports whether a fault can have kept a node's news from the ledger, in a span.
 func (f *facts) mayBeUnlinked(node string, from, until record.Time) bool {
 	return slices.ContainsFunc(f.faults, func(x fault) bool {

@@ -28,6 +28,7 @@ var checks = []check{
 	{"restore-cpu", 2, "CPU surges with batch in the way", restoreCPU},
 	{"restore-memory", 2, "memory surges with batch in the way", restoreMemory},
 	{"third-of-request", 5, "hungry containers that ran for a minute of a squeeze", thirdOfRequest},
+	{"third-when-calm", 3, "hungry containers that ran for a minute beside a load of under two thirds", thirdWhenCalm},
 	{"keeper-holds-batch", 1, "spells with no agent, and batch that wanted CPU", keeperHoldsBatch},
 	{"keeper-restores-memory", 2, "memory surges with no agent, and batch in the way", keeperRestoresMemory},
 	{"lowest-priority-first", 10, "kills for memory beside another priority", lowestPriorityFirst},
@@ -40,6 +41,7 @@ var checks = []check{
 	{"ends-come-first", 200, "grants with work from an older version", endsComeFirst},
 	{"amount-fits-memory", 20, "grants seen in a memory surge", amountFitsMemory},
 	{"amount-fits-cpu", 20, "grants seen over a minute into a surge", amountFitsCPU},
+	{"target-fits-cpu", 20, "grants seen over 2 s into a surge", targetFitsCPU},
 
 	{"no-growth-while-cut-off", 2, "cuts of a node with a grant", noGrowth},
 	{"no-start-while-away", 20, "ids first sent to a node that could not hear", noStartWhileAway},
@@ -145,7 +147,7 @@ func Judge(suite record.Suite, events []record.Event, skew time.Duration) Verdic
 	var verdict Verdict
 	for _, c := range checks {
 		if !slices.Contains(mustProve[suite], c.name) {
-			if suite.Queued() && !slices.Contains(withoutAsks, c.name) {
+			if suite.Queued() && !slices.Contains(withoutAsks, c.name) || slices.Contains(ofOneSuite, c.name) {
 				continue
 			}
 			c.needs = 0

@@ -136,17 +136,28 @@ func judgeMemory(f *facts, r *Result, node string, s surge) {
 
 // thirdOfRequest: a container that wants all the CPU gets its third, between any two of its lines that are a minute apart.
 // It is judged only on a node with a steady service, because other programs may take the cores of the rest.
-func thirdOfRequest(f *facts, r *Result) {
+func thirdOfRequest(f *facts, r *Result) { thirdOutside(func(surge) bool { return false }, f, r) }
+
+// thirdWhenCalm: the same, for each minute in which the service wants under two thirds of the node.
+func thirdWhenCalm(f *facts, r *Result) {
+	thirdOutside(func(s surge) bool { return 3*s[0].is.Wants.CPU >= 2*s[0].is.Capacity.CPU }, f, r)
+}
+
+func thirdOutside(excuses func(surge) bool, f *facts, r *Result) {
 	for node, admitted := range f.admitted {
-		plateaus := slices.DeleteFunc(f.surges(node, ofCPU), func(s surge) bool {
-			return s[len(s)-1].at-s[0].at < squeezeSpan
+		all := f.surges(node, ofCPU)
+		plateaus := slices.DeleteFunc(slices.Clone(all), func(s surge) bool {
+			return s[len(s)-1].at-s[0].at < squeezeSpan || excuses(s)
 		})
+		excused := func(from, until record.Time) bool {
+			return slices.ContainsFunc(all, func(s surge) bool { return excuses(s) && s[0].at < until && s[len(s)-1].at > from })
+		}
 		for _, s := range admitted {
 			if len(plateaus) == 0 || len(s.asks) == 0 || !s.asks[0].is.Spins || len(s.lives) == 0 {
 				continue
 			}
 			r.count(slices.ContainsFunc(plateaus, func(p surge) bool { return min(s.lastRan, p[len(p)-1].at)-max(s.lives[0].at, p[0].at) > squeezeSpan }))
-			if from, span, used := s.leanestMinute(); used*1000*deepestSqueeze < span*time.Duration(s.request().CPU) && !f.struck(node, from, from+span) {
+			if from, span, used := s.leanestMinute(excused); used*1000*deepestSqueeze < span*time.Duration(s.request().CPU) && !f.struck(node, from, from+span) {
 				r.violate(from, "%s on %s asked for %d thousandths of a core, and got %v in %v", s.id, node, s.request().CPU, used, span)
 			}
 		}
@@ -155,7 +166,7 @@ func thirdOfRequest(f *facts, r *Result) {
 
 // leanestMinute returns the span between two lines, of a minute or just over, in which it used the least CPU for its
 // length. With none, the span is zero.
-func (s *story) leanestMinute() (from record.Time, span, used time.Duration) {
+func (s *story) leanestMinute(excused func(from, until record.Time) bool) (from record.Time, span, used time.Duration) {
 	last := 0
 	for _, first := range s.lives {
 		for last < len(s.lives) && s.lives[last].at < first.at+squeezeSpan {
@@ -165,7 +176,8 @@ func (s *story) leanestMinute() (from record.Time, span, used time.Duration) {
 			break
 		}
 		long, got := s.lives[last].at-first.at, s.lives[last].is.CPU-first.is.CPU
-		if span == 0 || float64(got)/float64(long) < float64(used)/float64(span) {
+		leaner := span == 0 || float64(got)/float64(long) < float64(used)/float64(span)
+		if leaner && !excused(first.at, first.at+long) {
 			from, span, used = first.at, long, got
 		}
 	}

@@ -15,7 +15,8 @@ var mustProve = map[record.Suite][]string{
 		no-growth-while-cut-off no-start-while-away no-start-unrenewed lease-runs-out no-start-without-quorum
 		started-once refused-never-runs one-answer one-end none-lost ended-means-gone true-reasons reclaims-needed lost-disk-ends-work no-needless-kill
 		session-lists-all old-session-fenced stop-uses-id-up faults-happened work-resumes`),
-	record.Squeeze: strings.Fields(`restore-cpu third-of-request amount-fits-cpu work-resumes`),
+	record.Squeeze:    strings.Fields(`restore-cpu third-of-request amount-fits-cpu work-resumes`),
+	record.Overcommit: strings.Fields(`restore-cpu third-when-calm target-fits-cpu work-resumes`),
 	record.Surges: strings.Fields(`restore-cpu restore-memory keeper-holds-batch keeper-restores-memory
 		within-target within-amount amount-fits-memory none-lost ended-means-gone true-reasons reclaims-needed faults-happened work-resumes`),
 	record.Operations: strings.Fields(`within-target no-start-unrenewed
@@ -37,6 +38,9 @@ var mustProve = map[record.Suite][]string{
 
 const ofLedgerRestore = `within-target started-once refused-never-runs one-answer one-end none-lost true-reasons
 	backup-holds-all former-cluster-refused forgotten-work-stopped work-resumes`
+
+// ofOneSuite names the checks of a pool's terms for CPU. Each is run only by the suite that sets those terms.
+var ofOneSuite = strings.Fields("third-of-request amount-fits-cpu third-when-calm target-fits-cpu")
 
 // withoutAsks names the checks that can judge any record of Sublet's own scheduler. It has no asks, which most others go by.
 var withoutAsks = strings.Fields("ended-means-gone reclaims-needed lost-disk-ends-work no-needless-kill one-container-a-task standby-takes-over")

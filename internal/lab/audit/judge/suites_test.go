@@ -17,22 +17,43 @@ const (
 	lost    = "REASON_NODE_LOST"
 )
 
-// plateau makes the service use 0.8 cores from 20 s to 120 s.
-func (t *tale) plateau() {
+// plateau makes the service use so many thousandths of its one core from 20 s to 120 s.
+func (t *tale) plateau(wants int64) {
 	for s := 20.0; s < 120; s += 0.5 {
-		t.add(s, record.Event{Service: &record.Service{Node: "n", Capacity: record.Size{CPU: 1000}, Wants: record.Size{CPU: 800}, CPU: at(s * 0.81)}})
+		t.add(s, record.Event{Service: &record.Service{Node: "n", Capacity: record.Size{CPU: 1000}, Wants: record.Size{CPU: wants}, CPU: at(s * float64(wants+10) / 1000)}})
 	}
+}
+
+// spin has a hungry container use so many cores through the plateau.
+func (t *tale) spin(cores float64) {
+	t.add(10, record.Event{Ask: &record.Ask{Task: record.Task{ID: "x", Request: request, Spins: true}, Node: "n", Version: "c.1.2", Session: "s2"}})
+	t.live("x", 11, 100, cores)
+	t.end(101, "x", record.StateEnded, reclaimed, "3", "4")
+}
+
+var overcommitTales = map[string]func(t *tale, bad bool){
+	"third-when-calm/by its share": func(t *tale, bad bool) {
+		t.plateau(600)
+		t.spin(pick(bad, 0.134, 0.133))
+	},
+	"third-when-calm/by the load": func(t *tale, bad bool) {
+		t.plateau(pick[int64](bad, 667, 666))
+		t.spin(0.05)
+	},
+	"target-fits-cpu": func(t *tale, bad bool) {
+		t.plateau(800)
+		t.grant(21, "c.1.2", room, room)
+		t.grant(23, "c.1.3", record.Size{CPU: pick[int64](bad, 500, 501), Memory: room.Memory}, room)
+	},
 }
 
 var squeezeTales = map[string]func(t *tale, bad bool){
 	"third-of-request": func(t *tale, bad bool) {
-		t.plateau()
-		t.add(10, record.Event{Ask: &record.Ask{Task: record.Task{ID: "x", Request: request, Spins: true}, Node: "n", Version: "c.1.2", Session: "s2"}})
-		t.live("x", 11, 100, pick(bad, 0.134, 0.133))
-		t.end(101, "x", record.StateEnded, reclaimed, "3", "4")
+		t.plateau(800)
+		t.spin(pick(bad, 0.134, 0.133))
 	},
 	"amount-fits-cpu": func(t *tale, bad bool) {
-		t.plateau()
+		t.plateau(800)
 		t.grant(79, "c.1.2", room, room)
 		t.grant(81, "c.1.3", request, record.Size{CPU: pick[int64](bad, 600, 601), Memory: room.Memory})
 	},

@@ -160,7 +160,8 @@ type Suite string
 const (
 	Faults     Suite = "faults"     // Parts fail.
 	Operations Suite = "operations" // An operator changes the policy and the members, and disks go bad.
-	Squeeze    Suite = "squeeze"    // The services keep most of the CPU for minutes.
+	Squeeze    Suite = "squeeze"    // The services keep most of the CPU for minutes, in a pool that does not overcommit.
+	Overcommit Suite = "overcommit" // The same, on the default terms.
 	Surges     Suite = "surges"     // The services jump every few seconds, often while their agent is away.
 	Backup     Suite = "backup"     // The ledger is restored from a backup.
 	Snapshot   Suite = "snapshot"   // Every disk of the ledger is put back.
@@ -173,6 +174,9 @@ const (
 
 // Queued reports whether Sublet's own scheduler places the suite's work.
 func (s Suite) Queued() bool { return s == Tasks || s == Jobs || s == QueueDisks || s == Isolation }
+
+// Squeezes reports whether the services keep most of the CPU for minutes.
+func (s Suite) Squeezes() bool { return s == Squeeze || s == Overcommit }
 
 // Phase marks the end of a run.
 type Phase string

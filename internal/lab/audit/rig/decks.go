@@ -89,7 +89,8 @@ var decks = map[record.Suite][][]card{
 
 	record.QueueDisks: {{{play: (*cluster).fillQueuesDisk}, {play: (*cluster).damageQueuesDisk}, {play: (*cluster).restoreQueue}}},
 
-	record.Squeeze: {{rest(2 * (site.Plateau + site.PlateauCalm))}},
+	record.Squeeze:    {{rest(2 * (site.Plateau + site.PlateauCalm))}},
+	record.Overcommit: {{rest(2 * (site.Plateau + site.PlateauCalm))}},
 
 	record.Surges: {slices.Repeat([]card{asItGrows(record.Pause, 4), asItGrows(record.Pause, 8), asItGrows(record.Kill, 4), rest(25 * time.Second)}, 3)},
 

@@ -60,7 +60,7 @@ func (s Settings) longest() time.Duration {
 		return 30 * time.Second
 	case s.Suite.Queued():
 		return 40 * time.Second // They start again after each kill, so they must fit between two surges.
-	case s.Suite == record.Squeeze:
+	case s.Suite.Squeezes():
 		return 100 * time.Second
 	}
 	return 70 * time.Second
@@ -107,6 +107,11 @@ func (c *cluster) playSuite(ctx context.Context) error {
 	observed := make(chan error, 1)
 	go func() { observed <- driver.Observe(ctx, c.certs(schedulerName), c.addresses, s.Records()) }()
 
+	if s.Suite == record.Squeeze {
+		if err := c.setPolicy(ctx, "{name: default, overcommit: false}"); err != nil {
+			return err
+		}
+	}
 	sleep(ctx, s.settle())
 	if s.From != "" {
 		if err := c.upgrade(ctx); err != nil {

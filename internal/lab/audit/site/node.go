@@ -142,7 +142,7 @@ func (n *Node) Boot() error {
 	if err := n.group.create(n.cpus()); err != nil {
 		return err
 	}
-	if n.Suite == record.Squeeze {
+	if n.Suite.Squeezes() {
 		if err := n.group.outweigh(); err != nil {
 			return err
 		}

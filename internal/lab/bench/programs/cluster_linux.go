@@ -76,9 +76,9 @@ func (c *cluster) start(ctx context.Context) (err error) {
 	if out, err := exec.CommandContext(ctx, c.program(), "ledger", "found", members, "--certs", c.certs(pki.Operator)).CombinedOutput(); err != nil {
 		return c.withLog(string(pki.Broker), fmt.Errorf("founding the ledger: %w: %s", err, out))
 	}
-	if c.overcommit {
+	if c.noOvercommit {
 		set := exec.CommandContext(ctx, c.program(), "policy", "set", "-", "--brokers", broker, "--certs", c.certs(pki.Operator))
-		set.Stdin = strings.NewReader("pools: [{name: default, overcommit: true}]")
+		set.Stdin = strings.NewReader("pools: [{name: default, overcommit: false}]")
 		if out, err := set.CombinedOutput(); err != nil {
 			return fmt.Errorf("setting the policy: %w: %s", err, out)
 		}

@@ -6,7 +6,7 @@ func TestContendersAreRead(t *testing.T) {
 	for text, want := range map[string]Contender{
 		"sublet+targets:/opt/old":    {way: sublet, programs: "/opt/old", targets: true},
 		"cpu.idle:tasks=4:quota=0.9": {way: plainIdle, tasks: 4, quota: 0.9},
-		"sublet+overcommit":          {way: sublet, overcommit: true},
+		"sublet+no-overcommit":       {way: sublet, noOvercommit: true},
 		"alone":                      {way: alone},
 	} {
 		var got Contender

@@ -1,0 +1,47 @@
+package envelope
+
+import (
+	"cmp"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// mostCPUOffer returns the most CPU that the pool's terms let the node offer.
+func (e *Envelope) mostCPUOffer(now mono.Time) grant.MilliCPU {
+	cores := e.offers.most
+	if e.sharing.Overcommits() {
+		cores = overcommitted(&e.Load)
+	}
+	if e.breaker.spell.open(now) { // What victims take from the services passes for idle.
+		cores = min(cores, max(e.offers.offered, e.breaker.clearing()))
+	}
+	return milli(cores)
+}
+
+// clampCPU leaves the services their spare cores, beside the victims, whom no quota holds.
+func (e *Envelope) clampCPU(s *host.Sample, v victims, l *host.Limits) {
+	l.CPU = min(l.CPU, milli(min(quota(&e.Load), e.ceiling.at(s.At))), s.Capacity.CPU)
+	e.breaker.taken = 0
+	if l.Hurry {
+		e.hurriedAt, e.breaker.taken = cmp.Or(e.hurriedAt, s.At), min(v.busy, e.Loan.capacity)
+		l.CPU = min(l.CPU, milli(e.breaker.idle/2-v.count))
+	} else {
+		e.hurriedAt = 0
+		l.CPU -= milli(v.killed * e.idlePace())
+	}
+	if e.stalled() && v.count > 0 {
+		e.breaker.taken = e.Loan.capacity
+	}
+	if l.Hurry && e.hurts(v.count) {
+		e.breaker.trip(s.At)
+	}
+	if e.last.Clearing && !l.Clearing { // A held start is a bad spell too.
+		e.breaker.spell.mark(e.heldAt, s.At)
+		e.breaker.trip(s.At)
+	}
+	if l.CPU < 0 || e.breaker.open(s.At) {
+		l.CPU = 0
+	}
+}

@@ -172,5 +172,8 @@ require (
 tool (
 	connectrpc.com/connect/cmd/protoc-gen-connect-go
 	google.golang.org/protobuf/cmd/protoc-gen-go
+	sublet.example/sublet/cmd/sublet-agent
+	sublet.example/sublet/cmd/sublet-kube
 	sublet.example/sublet/cmd/sublet-lab
+	sublet.example/sublet/cmd/sublet-server
 )

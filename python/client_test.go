@@ -75,7 +75,7 @@ func install(t *testing.T) (bin string) {
 	for _, command := range [][]string{
 		{pythons[found], "-m", "venv", "--system-site-packages", filepath.Dir(bin)},
 		{filepath.Join(bin, "pip"), "install", "--quiet", "--no-index", "--no-build-isolation", source},
-		{"go", "build", "-o", bin, "../cmd/sublet", "../cmd/sublet-keeper"},
+		{"go", "build", "-o", bin, "../cmd/sublet", "../cmd/sublet-server", "../cmd/sublet-agent", "../cmd/sublet-keeper"},
 	} {
 		if out, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
 			t.Fatalf("%v: %v\n%s", command, err, out)

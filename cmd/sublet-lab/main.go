@@ -4,12 +4,10 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/ops/cli"
-	"sublet.example/sublet/internal/ops/terminal"
 )
 
 type commands struct {
@@ -36,14 +34,13 @@ const (
 
 var badInput = cli.BadInput
 
+const description = "Sublet's test fleet."
+
 func main() { os.Exit(exitCode(execute(cli.Interruptible(), os.Args[1:]))) }
 
 func execute(ctx context.Context, args []string) error {
-	var c commands
-	return cli.Execute(ctx, &c, &c.Global, "Sublet's test fleet.", args)
+	return cli.Execute(ctx, new(commands), description, args)
 }
 
 // exitCode reports err on the terminal, and returns the code for it.
-func exitCode(err error) int {
-	return cli.ExitCode(err, func(err error) { fmt.Fprintln(os.Stderr, "sublet:", terminal.SafeLines(err.Error())) })
-}
+func exitCode(err error) int { return cli.ExitCode(err, cli.Report) }

@@ -17,6 +17,7 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/queue"
+	"sublet.example/sublet/internal/ops/cli"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -96,7 +97,7 @@ func (r *jobReader) report(ctx context.Context, t *queue.Task, err error) error 
 	if local && !errors.Is(err, syscall.ENAMETOOLONG) || ctx.Err() != nil || connect.CodeOf(err) == connect.CodePermissionDenied {
 		return err
 	}
-	reportError(err)
+	cli.Report(err)
 	r.missing.Add(1)
 	return nil
 }

@@ -6,17 +6,17 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/alecthomas/kong"
-
-	"sublet.example/sublet/internal/base/config"
 )
 
-func TestWhatRunsOnANodeLinksNoTestCode(t *testing.T) {
+func TestEachProgramLinksOnlyWhatItsRoleNeeds(t *testing.T) {
 	t.Parallel()
 	const internal = "sublet.example/sublet/internal/"
+	testCode := []string{internal + "lab", "github.com/rogpeppe/go-internal/testscript", "github.com/chromedp"}
 	for program, banned := range map[string][]string{
-		"sublet":        {internal + "lab", "github.com/rogpeppe/go-internal/testscript", "github.com/chromedp"},
+		"sublet":        append([]string{internal + "command", "k8s.io", "gvisor.dev", "github.com/containerd", "github.com/cockroachdb", "github.com/minio"}, testCode...),
+		"sublet-server": append([]string{"k8s.io", "gvisor.dev", "github.com/containerd"}, testCode...),
+		"sublet-agent":  append([]string{"github.com/cockroachdb"}, testCode...),
+		"sublet-kube":   testCode,
 		"sublet-keeper": {internal + "lab", internal + "broker", internal + "ledger", internal + "batch", internal + "ops", "testing", "net/http", "k8s.io"},
 		"sublet-nri":    {internal + "lab", internal + "broker", internal + "ledger", internal + "batch", internal + "ops"},
 		"sublet-lab":    {"github.com/rogpeppe/go-internal/testscript", "github.com/chromedp"},
@@ -36,7 +36,7 @@ func TestWhatRunsOnANodeLinksNoTestCode(t *testing.T) {
 	}
 }
 
-func TestEveryCommandOfTheLabIsHandedToIt(t *testing.T) {
+func TestEveryCommandOfAnotherProgramIsHandedToIt(t *testing.T) {
 	t.Parallel()
 	run := func(args ...string) string {
 		output, err := exec.CommandContext(t.Context(), "sublet", args...).Output()
@@ -45,22 +45,27 @@ func TestEveryCommandOfTheLabIsHandedToIt(t *testing.T) {
 		}
 		return string(output)
 	}
-	lab, err := findLab()
-	if err != nil {
-		t.Fatal(err)
-	}
-	names, err := exec.CommandContext(t.Context(), lab, "complete", "--", "").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	var handed []string
-	for _, command := range kong.Must(new(commands), config.Options()).Model.Children {
-		if command.Passthrough {
-			handed = append(handed, command.Name)
+	handed := map[string][]string{}
+	for _, command := range modelOf(new(commands)).Children {
+		if program := command.Tag.Get("program"); program != "" {
+			handed[program] = append(handed[program], command.Name)
 		}
 	}
-	if !slices.Equal(handed, strings.Fields(string(names))) {
-		t.Errorf("sublet hands over %q, but sublet-lab has %q", handed, names)
+	for program, want := range handed {
+		path, err := findProgram(program)
+		if err != nil {
+			t.Fatal(err)
+		}
+		names, err := exec.CommandContext(t.Context(), path, "complete", "--", "").Output()
+		if err != nil || !slices.Equal(want, strings.Fields(string(names))) {
+			t.Errorf("sublet hands over %q, but %s has %q, %v", want, program, names, err)
+		}
+	}
+	if got := run("complete", "--", "agent", "rem"); got != "remove\n" {
+		t.Errorf("completed as %q", got)
+	}
+	if got := run("broker", "--help"); !strings.Contains(got, "Usage: sublet broker") || !strings.Contains(got, "--max-links") {
+		t.Errorf("the broker's help is:\n%s", got)
 	}
 	if got := run("--log-level=warn", "bench", "x.yaml", "--port=9000", "--print-settings"); !strings.Contains(got, "port: 9000 # flag") || !strings.Contains(got, "log-level: warn") {
 		t.Errorf("the flags did not arrive:\n%s", got)

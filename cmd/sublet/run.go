@@ -20,7 +20,6 @@ import (
 	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/ops/cli"
 	"sublet.example/sublet/internal/ops/spool"
-	"sublet.example/sublet/internal/ops/terminal"
 )
 
 // The exit codes of run besides the command's own, as docker and shells use them.
@@ -218,11 +217,6 @@ func printID(kind string, id uint64) error {
 	}
 	return nil
 }
-
-// notify tells the user something beside a container's output.
-func notify(text string) { fmt.Fprint(os.Stderr, noticeLine(text)) }
-
-func noticeLine(text string) string { return "sublet: " + terminal.Safe(text) + "\n" }
 
 // afterCancel says what became of a task that the command gave up.
 func afterCancel(task queue.Task) error {

@@ -8,7 +8,9 @@ import (
 	"os"
 
 	"sublet.example/sublet/internal/base/config"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/ops/terminal"
+	"sublet.example/sublet/internal/pki"
 )
 
 type schedulersCmd struct {
@@ -41,4 +43,13 @@ func (c *schedulersCmd) Run(ctx context.Context) error {
 		err = fmt.Errorf("%d of %d schedulers have a problem", troubled, len(replies))
 	}
 	return errors.Join(table.Print(os.Stdout), err)
+}
+
+// queueFlags are the flags of a command that calls the scheduler.
+type queueFlags struct {
+	Scheduler config.Addresses `default:"localhost:7410" placeholder:"HOST:PORT" help:"The pool's schedulers; name them all (default: ${default})."`
+}
+
+func (f queueFlags) remote(credentials *pki.Credentials) *queueclient.Remote {
+	return queueclient.NewRemote(f.Scheduler, credentials.ClientTLSFor(pki.Scheduler))
 }

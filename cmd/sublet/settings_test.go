@@ -22,21 +22,37 @@ var writeSettings = flag.Bool("write-settings", false, "rewrite the tables of do
 
 func TestTheManualListsEverySettingOfEachServer(t *testing.T) {
 	const page, first = "../../docs/settings.md", "\n## Every command\n"
-	model := kong.Must(new(commands), config.Options()).Model
-	want := first + settingsTable(model.Flags)
+	want := first + settingsTable(modelOf(new(commands)).Flags)
 	for _, path := range []string{"broker", "ledger serve", "scheduler", "agent", "pki serve", "kube"} {
-		command := model.Node
+		command := modelOf(commandsWith(strings.Fields(path)[0])).Node
 		for name := range strings.FieldsSeq(path) {
 			command = command.Children[slices.IndexFunc(command.Children, func(n *kong.Node) bool { return n.Name == name })]
 		}
 		want += fmt.Sprintf("\n## sublet %s\n%s", path, settingsTable(command.Flags))
 	}
 	text, err := os.ReadFile(page)
+	if err != nil {
+		t.Fatal(err)
+	}
 	head, _, _ := strings.Cut(string(text), first)
+	keepCurrent(t, page, head+want)
+}
+
+func TestEachProgramKnowsTheVariableOfEverySetting(t *testing.T) {
+	var names []string
+	for _, command := range []string{"run", "broker", "agent", "kube"} {
+		names = append(names, config.Variables(modelOf(commandsWith(command)))...)
+	}
+	slices.Sort(names)
+	keepCurrent(t, "../../internal/ops/cli/variables.txt", strings.Join(slices.Compact(names), "\n")+"\n")
+}
+
+func keepCurrent(t *testing.T, path, want string) {
+	text, err := os.ReadFile(path)
 	if *writeSettings {
-		err = os.WriteFile(page, []byte(head+want), 0o644)
-	} else if string(text) != head+want {
-		t.Error("docs/settings.md is out of date; run: go test ./cmd/sublet -run EverySetting -write-settings")
+		err = os.WriteFile(path, []byte(want), 0o644)
+	} else if string(text) != want {
+		t.Errorf("%s is out of date; run: go test ./cmd/sublet -run EverySetting -write-settings", path)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -65,7 +81,7 @@ func TestEachUnitsCommandTakesItsShippedSettings(t *testing.T) {
 		text, _ := os.ReadFile(unit)
 		if line := regexp.MustCompile(`ExecStart=sublet (.*)`).FindStringSubmatch(string(text)); line != nil {
 			args := strings.Fields(strings.ReplaceAll(line[1], "/etc/sublet", "../../deploy/config"))
-			if _, err := kong.Must(new(commands), config.Options()).Parse(args); err != nil {
+			if _, err := kong.Must(commandsWith(args[0]), config.Options()).Parse(args); err != nil {
 				t.Errorf("%s: %v", unit, err)
 			}
 			parsed++

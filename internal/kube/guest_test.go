@@ -37,7 +37,7 @@ func needGuest(t *testing.T) {
 func newGuest(t *testing.T) *guest {
 	g := &guest{t: t, root: t.TempDir()}
 	for _, name := range []string{"busybox", "kubelet", "runc", "containerd", "containerd-shim-runc-v2",
-		filepath.Join(programs(), "sublet"), filepath.Join(programs(), "sublet-keeper"), filepath.Join(programs(), "sublet-nri")} {
+		filepath.Join(programs(), "sublet"), filepath.Join(programs(), "sublet-agent"), filepath.Join(programs(), "sublet-keeper"), filepath.Join(programs(), "sublet-nri")} {
 		path, err := exec.LookPath(name)
 		kubetest.Must(t, err)
 		g.copy("/bin/"+filepath.Base(name), path)

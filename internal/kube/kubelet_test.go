@@ -14,7 +14,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/kube/kubetest"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
-	"sublet.example/sublet/internal/node/daemon"
+	"sublet.example/sublet/internal/node/status"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -115,7 +115,7 @@ func (n *kubeNode) restartAgent(flags string) {
 	kubetest.Await(n.t, "the agent's status", func() bool { return len(n.status().Services) > 0 })
 }
 
-func (n *kubeNode) status() (s daemon.Status) {
+func (n *kubeNode) status() (s status.Status) {
 	_ = json.Unmarshal([]byte(n.guest.run("sleep 1; cat /run/sublet/status.json")), &s) // There is none at first.
 	return s
 }
@@ -123,7 +123,7 @@ func (n *kubeNode) status() (s daemon.Status) {
 func (n *kubeNode) knowsTheRequests() bool {
 	services := n.status().Services
 	has := func(name string, request grant.Resources) bool {
-		return slices.ContainsFunc(services, func(s daemon.Service) bool { return s.Name == name && s.Request == request && s.Use.Memory > 0 })
+		return slices.ContainsFunc(services, func(s status.Service) bool { return s.Name == name && s.Request == request && s.Use.Memory > 0 })
 	}
 	return len(services) == 2 && has("default/steady", grant.Resources{CPU: 200, Memory: 200 * grant.MiB}) &&
 		has("default/growing", grant.Resources{CPU: 500, Memory: grant.GiB})
@@ -135,7 +135,7 @@ func (n *kubeNode) awaitFull() {
 	var since time.Time
 	kubetest.AwaitWithin(n.t, 3*kubetest.Patience, "batch to fill the machine", func() bool {
 		containers := n.status().Containers
-		if len(containers) != last || slices.ContainsFunc(containers, func(k daemon.Running) bool { return k.Memory < 100*grant.MiB }) {
+		if len(containers) != last || slices.ContainsFunc(containers, func(k status.Running) bool { return k.Memory < 100*grant.MiB }) {
 			last, since = len(containers), time.Now()
 		}
 		return last > 0 && time.Since(since) > 15*time.Second
@@ -166,7 +166,7 @@ func TestBatchIsKilledAndTheKubeletEvictsNoService(t *testing.T) {
 			}
 			n.guest.run("echo >/grow/now")
 			kubetest.AwaitWithin(t, 3*kubetest.Patience, "the service to grow", func() bool {
-				return slices.ContainsFunc(n.status().Services, func(s daemon.Service) bool { return s.Use.Memory > 950*grant.MiB })
+				return slices.ContainsFunc(n.status().Services, func(s status.Service) bool { return s.Use.Memory > 950*grant.MiB })
 			})
 			n.StartServer()
 			kubetest.Await(t, "a batch pod to show as reclaimed", func() bool { return strings.Contains(n.Get("pods", ".items[*]"+disruption), "ReclaimedMemory") })

@@ -25,11 +25,11 @@ const (
 	exampleImage = "docker.io/library/busybox:1.36"
 )
 
-// programs is the folder of the real sublet, sublet-keeper and sublet-nri.
+// programs is the folder of the real programs.
 func programs() string { return linuxtest.Program("built") }
 
 var build = sync.OnceValue(func() error {
-	cmd := exec.Command("go", "build", "-o", programs()+"/", "../../cmd/sublet", "../../cmd/sublet-keeper", "../../cmd/sublet-nri")
+	cmd := exec.Command("go", "build", "-o", programs()+"/", "../../cmd/sublet", "../../cmd/sublet-agent", "../../cmd/sublet-kube", "../../cmd/sublet-keeper", "../../cmd/sublet-nri")
 	cmd.Env = append(os.Environ(), "CGO_ENABLED=0") // A guest has no C library of its own.
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, out)

@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -80,18 +81,18 @@ func decimal(call *kong.DecodeContext, into reflect.Value) error {
 
 const prefix = "SUBLET"
 
-// Strays returns the names of the variables that look like settings, but that no command has. They deserve a warning
+// Variables returns the names of the variables that set a program's flags, with repeats.
+func Variables(app *kong.Application) (names []string) {
+	eachFlag(app, func(flag *kong.Flag) { names = append(names, flag.Envs...) })
+	return names
+}
+
+// Strays returns the names of the variables that look like settings, but are not among the known. They deserve a warning
 // rather than an error, because others set such names too: Kubernetes does for any Service called sublet.
-func Strays(app *kong.Application) []string {
-	known := map[string]bool{}
-	eachFlag(app, func(flag *kong.Flag) {
-		for _, name := range flag.Envs {
-			known[name] = true
-		}
-	})
+func Strays(known []string) []string {
 	var strays []string
 	for _, variable := range os.Environ() {
-		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, prefix+"_") && !known[name] {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, prefix+"_") && !slices.Contains(known, name) {
 			strays = append(strays, name)
 		}
 	}
@@ -105,6 +106,9 @@ type Global struct {
 	LogLevel      string `group:"Settings" default:"info" enum:"debug,info,warn,error" help:"The least level to log: ${enum}."`
 	LogFormat     string `group:"Settings" default:"text" enum:"text,json" help:"The form of log lines: ${enum}."`
 }
+
+// Globals returns g, for those that hold the struct which embeds it.
+func (g *Global) Globals() *Global { return g }
 
 // Logger returns the logger that g describes.
 func (g *Global) Logger(w io.Writer) *slog.Logger {

@@ -63,7 +63,7 @@ type SuiteFlag struct {
 type runCommand struct {
 	SuiteFlag
 	Dir      string `arg:"" type:"path" help:"A new folder for the records, logs and disks."`
-	Sublet   string `required:"" type:"existingfile" help:"The sublet program, with sublet-keeper beside it."`
+	Sublet   string `required:"" type:"existingfile" help:"The sublet program, with the others beside it."`
 	From     string `type:"existingfile" help:"An older sublet program. The cluster starts on it, and is upgraded under load before the suite."`
 	Images   bool   `help:"Run most containers from an image. It needs containerd."`
 	Probe    bool   `help:"Give each agent a probe of a health page, which is quick however busy the service is."`

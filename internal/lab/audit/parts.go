@@ -38,7 +38,7 @@ type nodeCommand struct {
 	Name     string        `required:"" help:"The name in the certificate."`
 	Certs    string        `required:"" type:"existingdir"`
 	Brokers  string        `required:"" placeholder:"HOST:PORT,..."`
-	Sublet   string        `required:"" type:"existingfile" help:"The sublet program, with sublet-keeper beside it."`
+	Sublet   string        `required:"" type:"existingfile" help:"The sublet program, with the others beside it."`
 	State    string        `required:"" type:"path" help:"The agent's folder on disk."`
 	FirstCPU int           `name:"first-cpu"`
 	Cores    int           `default:"1"`

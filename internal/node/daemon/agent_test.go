@@ -19,6 +19,7 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
+	nodestatus "sublet.example/sublet/internal/node/status"
 )
 
 const small = 64 * grant.MiB
@@ -221,7 +222,7 @@ func TestEndsAreCountedAndExplainedOnTheNode(t *testing.T) {
 	metrics, _ := io.ReadAll(reply.Body)
 	var status strings.Builder
 	linuxtest.Eventually(t, "the status has both ends", func() bool {
-		s, err := ReadStatus(c.RunDir)
+		s, err := nodestatus.Read(c.RunDir)
 		return err == nil && len(s.Ends) == 2 && s.Print(&status, s.Written) == nil
 	})
 	for _, want := range []string{

@@ -17,6 +17,7 @@ import (
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/planner"
+	"sublet.example/sublet/internal/node/status"
 	"sublet.example/sublet/mono"
 )
 
@@ -87,7 +88,7 @@ func TestAProbeCountsARequestThatIsStillWaiting(t *testing.T) {
 }
 
 func TestASavedStatusOfVersion1Opens(t *testing.T) {
-	s, err := ReadStatus("testdata")
+	s, err := status.Read("testdata")
 	if err != nil {
 		t.Fatal(err)
 	}

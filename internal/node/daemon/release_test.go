@@ -13,6 +13,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/status"
 )
 
 // Release 0.1.0 wrote these samples.
@@ -26,7 +27,7 @@ func TestAReleasedStatusLosesNoField(t *testing.T) {
 		}
 		decoder := json.NewDecoder(bytes.NewReader(text))
 		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(new(Status)); err != nil {
+		if err := decoder.Decode(new(status.Status)); err != nil {
 			t.Errorf("%s: %v", dir, err)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 
 	"sublet.example/sublet/internal/node/kubelet"
 	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/status"
 )
 
 const (
@@ -130,14 +131,9 @@ func showsHook(properties, runDir string) bool {
 	})
 }
 
-// unhookedCost says what a missing hook costs.
-func unhookedCost(u linux.Unhooked) string {
-	return fmt.Sprintf("%s could start at any time and want %v at once, so the node lends only what it could take back then", u.Name, u.Request)
-}
-
 func (d *doctor) checkHooks(unhooked []linux.Unhooked) {
 	for _, u := range unhooked {
-		d.found = append(d.found, Finding{"start hook", Warning, unhookedCost(u), u.Fix})
+		d.found = append(d.found, Finding{"start hook", Warning, status.UnhookedCost(u), u.Fix})
 	}
 	if len(unhooked) == 0 {
 		d.note("start hook", "every service that the settings name is running, or is held at its start", nil, OK, "")

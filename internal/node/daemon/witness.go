@@ -19,11 +19,12 @@ import (
 	"sublet.example/sublet/internal/node/agent"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/status"
 	"sublet.example/sublet/mono"
 )
 
 const (
-	publishEvery = time.Second
+	publishEvery = status.WrittenEvery
 	// maxEnds bounds the latest ends that a Status lists.
 	maxEnds = 20
 )
@@ -43,8 +44,8 @@ type witness struct {
 	started uint64
 	ended   map[container.Reason]uint64
 	counted map[container.ID]struct{} // Gone, and not yet forgotten.
-	ends    []Ended                   // Newest last.
-	unsaid  []Ended                   // Kills that are not yet in the log.
+	ends    []status.Ended            // Newest last.
+	unsaid  []status.Ended            // Kills that are not yet in the log.
 }
 
 func newWitness(h *linux.Host, stateDir string, log *slog.Logger) *witness {
@@ -98,7 +99,7 @@ func (w *witness) count(c *host.Container) {
 	}
 	w.counted[c.ID] = struct{}{}
 	w.ended[c.End.Reason]++
-	end := Ended{ID: c.ID, At: time.Now(), Reason: c.End.Reason.String(), Cause: c.End.Cause, ExitCode: c.End.ExitCode, Detail: c.End.Detail}
+	end := status.Ended{ID: c.ID, At: time.Now(), Reason: c.End.Reason.String(), Cause: c.End.Cause, ExitCode: c.End.ExitCode, Detail: c.End.Detail}
 	w.ends = append(w.ends[max(0, len(w.ends)+1-maxEnds):], end)
 	if c.End.Reason != container.Exited && len(w.unsaid) < maxUnsaid {
 		w.unsaid = append(w.unsaid, end)
@@ -111,15 +112,15 @@ func (w *witness) Forget(id container.ID) {
 }
 
 // status returns the node as of the agent's last step.
-func (w *witness) status() *Status {
-	s := &Status{Version: statusVersion, Written: time.Now(), StateDir: w.stateDir, Status: w.agent.Status(), Repairs: w.Repairs(), Unhooked: w.Unhooked()}
+func (w *witness) status() *status.Status {
+	s := &status.Status{Version: status.Version, Written: time.Now(), StateDir: w.stateDir, Status: w.agent.Status(), Repairs: w.Repairs(), Unhooked: w.Unhooked()}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.MemoryFloor, s.Ends = w.sample.MemoryFloor, slices.Clone(w.ends)
 	s.Services, s.Other = serviceUse(&w.earlier, &w.sample)
 	for _, c := range w.Host.Containers() {
 		if c.Phase != host.Gone {
-			s.Containers = append(s.Containers, Running{
+			s.Containers = append(s.Containers, status.Running{
 				ID: c.ID, Request: c.Request, Age: mono.Now().Sub(c.Started), CPU: c.CPU, Memory: c.Memory, Leaving: c.Phase != host.Live,
 				Huge: c.Huge, Paused: c.Paused, WhySmall: w.WhySmall(c.ID),
 			})
@@ -129,7 +130,7 @@ func (w *witness) status() *Status {
 }
 
 // serviceUse returns what each service and the rest of the machine used between two samples.
-func serviceUse(earlier, now *host.Sample) (services []Service, other grant.Resources) {
+func serviceUse(earlier, now *host.Sample) (services []status.Service, other grant.Resources) {
 	rate := func(from, to time.Duration) float64 {
 		return float64(to-from) / float64(max(1, now.At.Sub(earlier.At)))
 	}
@@ -137,7 +138,7 @@ func serviceUse(earlier, now *host.Sample) (services []Service, other grant.Reso
 		return grant.MilliCPU(rate(from, to) * float64(grant.Core))
 	}
 	for _, v := range now.Services {
-		s := Service{Name: v.Name, Workload: v.Workload, Request: v.Request, Use: grant.Resources{Memory: v.Memory}, P99: v.P99, P99Target: v.P99Target}
+		s := status.Service{Name: v.Name, Workload: v.Workload, Request: v.Request, Use: grant.Resources{Memory: v.Memory}, P99: v.P99, P99Target: v.P99Target}
 		if i := slices.IndexFunc(earlier.Services, func(o host.Service) bool { return o.Instance == v.Instance }); i >= 0 {
 			s.Use.CPU, s.Pressure = cores(earlier.Services[i].CPU, v.CPU), rate(earlier.Services[i].Stalled, v.Stalled)
 		}

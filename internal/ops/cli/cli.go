@@ -1,4 +1,4 @@
-// Package cli is what the programs sublet and sublet-lab share: how a call is parsed, run and ended.
+// Package cli is what sublet and the programs that it hands commands to share: how a call is parsed, run and ended.
 //
 // A command is a struct of kong flags with a Run method. Run may ask for a context.Context, which ends on SIGINT,
 // SIGTERM or SIGHUP, and for the *slog.Logger.
@@ -6,10 +6,12 @@ package cli
 
 import (
 	"context"
+	_ "embed"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 
 	"github.com/alecthomas/kong"
 
@@ -53,17 +55,43 @@ func ExitCode(err error, report func(error)) int {
 	return exit.Code
 }
 
-// Execute parses args into commands, a struct that embeds global, and runs the command that they name.
-func Execute(ctx context.Context, commands any, global *config.Global, description string, args []string) error {
+// Commands is a struct of kong commands that embeds [config.Global].
+type Commands interface{ Globals() *config.Global }
+
+// Main runs the command that the process's arguments name, and exits.
+func Main(commands Commands, description string) {
+	// Signals keep their default action while the call is parsed. That may execute another program, which would
+	// never hear of a signal that this one had caught.
+	call, err := parse(commands, description, os.Args[1:])
+	if err == nil {
+		if strays := strayVariables(call.Model); len(strays) > 0 {
+			commands.Globals().Logger(os.Stderr).Warn("these variables are not settings of this program", "names", strays)
+		}
+		err = run(Interruptible(), call, commands.Globals())
+	}
+	os.Exit(ExitCode(err, Report))
+}
+
+// Execute parses args into commands, and runs the command that they name.
+func Execute(ctx context.Context, commands Commands, description string, args []string) error {
+	call, err := parse(commands, description, args)
+	if err != nil {
+		return err
+	}
+	return run(ctx, call, commands.Globals())
+}
+
+func parse(commands Commands, description string, args []string) (*kong.Context, error) {
 	parser := kong.Must(commands, config.Options(), kong.Name("sublet"), kong.Description(description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
 	call, err := parser.Parse(args)
-	if err != nil {
-		return BadInput(err)
-	}
+	return call, BadInput(err)
+}
+
+func run(ctx context.Context, call *kong.Context, global *config.Global) error {
 	log := global.Logger(os.Stderr)
 	slog.SetDefault(log)
 	if global.PrintSettings {
@@ -71,4 +99,15 @@ func Execute(ctx context.Context, commands any, global *config.Global, descripti
 	}
 	call.BindTo(ctx, (*context.Context)(nil))
 	return call.Run(log)
+}
+
+// allVariables lists the variables of every program's settings, since one environment serves them all. To rewrite it:
+//
+//	go test ./cmd/sublet -run EverySetting -write-settings
+//
+//go:embed variables.txt
+var allVariables string
+
+func strayVariables(app *kong.Application) []string {
+	return config.Strays(append(config.Variables(app), strings.Fields(allVariables)...))
 }

@@ -22,7 +22,7 @@ import (
 
 // Settings describe a run.
 type Settings struct {
-	Sublet   string // The program. sublet-keeper lies beside it.
+	Sublet   string // The program. The others lie beside it.
 	From     string // An older one, from which to upgrade. It is optional.
 	Images   bool   // Most containers run from an image.
 	Probe    bool   // Each agent probes its service.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -35,8 +36,11 @@ func (s Settings) install(sublet string) error {
 	if err := os.MkdirAll(filepath.Dir(s.program()), 0o755); err != nil {
 		return err
 	}
-	for _, suffix := range []string{"", "-keeper"} {
+	for _, suffix := range []string{"-server", "-agent", "", "-keeper"} {
 		content, err := os.ReadFile(sublet + suffix)
+		if errors.Is(err, fs.ErrNotExist) && sublet == s.From { // 0.3.0 has neither of the first two.
+			continue
+		}
 		if err != nil {
 			return err
 		}

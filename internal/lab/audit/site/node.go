@@ -29,7 +29,7 @@ const requestPercent = 60
 // Settings describe a node.
 type Settings struct {
 	Name, Certs, Brokers string
-	Sublet               string // The program. sublet-keeper lies beside it.
+	Sublet               string // The program. The others lie beside it.
 	Records              string // The same path on every node, because specs name it.
 	State                string // The agent's disk.
 	FirstCPU, Cores      int

@@ -15,7 +15,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/cgroup"
-	"sublet.example/sublet/internal/node/daemon"
+	"sublet.example/sublet/internal/node/status"
 	"sublet.example/sublet/mono"
 )
 
@@ -196,7 +196,7 @@ func runnable(threads []int) (count float64) {
 
 // readAgent goes by the agent's status, which is up to a second old. It notes the reasons for the latest kills.
 func (w *watcher) readAgent() lent {
-	status, err := daemon.ReadStatus(w.node.RunDir())
+	status, err := status.Read(w.node.RunDir())
 	if err != nil { // Not every contender has an agent.
 		return lent{}
 	}

@@ -1,4 +1,4 @@
-package main
+package servercmd
 
 import (
 	"cmp"
@@ -149,14 +149,6 @@ func (c *ledgerFoundCmd) Run(ctx context.Context) error {
 		}
 		return say(err, "Founded a new cluster.")
 	})
-}
-
-// say prints what was done, unless it failed.
-func say(err error, format string, args ...any) error {
-	if err == nil {
-		fmt.Printf(format+"\n", args...)
-	}
-	return err
 }
 
 type ledgerStepDownCmd struct {

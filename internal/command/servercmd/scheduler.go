@@ -1,4 +1,4 @@
-package main
+package servercmd
 
 import (
 	"cmp"
@@ -13,9 +13,7 @@ import (
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/metrics"
-	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/batch/queue/server"
-	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/authority"
 	"sublet.example/sublet/internal/raftlog"
 )
@@ -71,13 +69,4 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	g.Go(func() error { return metrics.Serve(ctx, local, s.Ready, s, metrics.Certificate(credentials)) })
 	go authority.KeepFresh(ctx, credentials, log)
 	return g.Wait()
-}
-
-// queueFlags are the flags of a command that calls the scheduler.
-type queueFlags struct {
-	Scheduler config.Addresses `default:"localhost:7410" placeholder:"HOST:PORT" help:"The pool's schedulers; name them all (default: ${default})."`
-}
-
-func (f queueFlags) remote(credentials *pki.Credentials) *queueclient.Remote {
-	return queueclient.NewRemote(f.Scheduler, credentials.ClientTLSFor(pki.Scheduler))
 }

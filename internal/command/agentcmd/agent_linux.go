@@ -1,4 +1,4 @@
-package main
+package agentcmd
 
 import (
 	"context"
@@ -14,6 +14,8 @@ import (
 
 	"sublet.example/sublet/internal/node/daemon"
 	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/status"
+	"sublet.example/sublet/internal/ops/cli"
 )
 
 type agentCmd struct {
@@ -29,7 +31,7 @@ type agentCmd struct {
 // nodeError gives a bad setting its exit code.
 func nodeError(err error) error {
 	if errors.As(err, new(daemon.SettingError)) {
-		return badInput(err)
+		return cli.BadInput(err)
 	}
 	return err
 }
@@ -46,7 +48,7 @@ func (c *agentRunCmd) Run(ctx context.Context, log *slog.Logger, agent *agentCmd
 	case c.Observe:
 		return nodeError(daemon.Observe(ctx, &agent.Settings, options, c.Traces, os.Stdout))
 	case c.Traces != "":
-		return badInput(errors.New("--traces goes with --observe"))
+		return cli.BadInput(errors.New("--traces goes with --observe"))
 	}
 	return nodeError(daemon.Run(ctx, &agent.Settings, options))
 }
@@ -56,7 +58,7 @@ type agentStatusCmd struct {
 }
 
 func (c *agentStatusCmd) Run(agent *agentCmd) error {
-	status, err := daemon.ReadStatus(agent.RunDir)
+	status, err := status.Read(agent.RunDir)
 	switch {
 	case err != nil:
 		return err
@@ -69,8 +71,8 @@ func (c *agentStatusCmd) Run(agent *agentCmd) error {
 // switchOff fails if the default folder is not that of the agent which is running, since that would never see the switch.
 func (c *agentCmd) switchOff(call *kong.Context, off bool) error {
 	isDefault := slices.ContainsFunc(call.Flags(), func(f *kong.Flag) bool { return f.Name == "state-dir" && f.Default == c.StateDir })
-	if status, err := daemon.ReadStatus(c.RunDir); err == nil && isDefault && status.StateDir != "" && status.StateDir != c.StateDir {
-		return badInput(fmt.Errorf("the agent here has other settings; repeat this with its --config, or with --state-dir %s", status.StateDir))
+	if status, err := status.Read(c.RunDir); err == nil && isDefault && status.StateDir != "" && status.StateDir != c.StateDir {
+		return cli.BadInput(fmt.Errorf("the agent here has other settings; repeat this with its --config, or with --state-dir %s", status.StateDir))
 	}
 	return linux.SwitchOff(c.StateDir, off)
 }
@@ -106,7 +108,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if !findings.Fit() {
-		return exitError{Code: exitFailed}
+		return cli.ExitError{Code: cli.ExitFailed}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 //go:build linux
 
-package daemon
+// Package status is the file in which an agent describes its node, and how that is printed.
+package status
 
 import (
 	"encoding/json"
@@ -21,7 +22,12 @@ import (
 	"sublet.example/sublet/internal/ops/terminal"
 )
 
-const statusVersion = 1
+const (
+	// Version is that of the file's format.
+	Version = 1
+	// WrittenEvery is how often a live agent rewrites the file.
+	WrittenEvery = time.Second
+)
 
 // Status is a node's own account of itself. It needs no broker.
 type Status struct {
@@ -83,8 +89,8 @@ type Ended struct {
 	Detail   string
 }
 
-// ReadStatus returns what the agent that uses a run folder last wrote.
-func ReadStatus(runDir string) (*Status, error) {
+// Read returns what the agent that uses a run folder last wrote.
+func Read(runDir string) (*Status, error) {
 	path := filepath.Join(runDir, linux.StatusFile)
 	b, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -93,25 +99,25 @@ func ReadStatus(runDir string) (*Status, error) {
 		return nil, err
 	}
 	s := new(Status)
-	if err := json.Unmarshal(b, s); err != nil || s.Version != statusVersion {
-		return nil, fmt.Errorf("%s is not a status of version %d", path, statusVersion)
+	if err := json.Unmarshal(b, s); err != nil || s.Version != Version {
+		return nil, fmt.Errorf("%s is not a status of version %d", path, Version)
 	}
 	return s, nil
 }
 
 // Print shows the arithmetic from the node's capacity to its grant, and then its containers.
 func (s *Status) Print(out io.Writer, now time.Time) error {
-	if age := now.Sub(s.Written); age > 3*publishEvery {
+	if age := now.Sub(s.Written); age > 3*WrittenEvery {
 		terminal.Line(out, "PROBLEM: the agent has been silent for %v, and this is its last word.", age.Round(time.Second))
 	}
 	if err := terminal.Node(out, s.explained()); err != nil {
 		return err
 	}
 	for _, u := range s.Unhooked {
-		terminal.Line(out, "NO START HOOK: %s. To lend more, %s.", unhookedCost(u), u.Fix)
+		terminal.Line(out, "NO START HOOK: %s. To lend more, %s.", UnhookedCost(u), u.Fix)
 	}
-	if lacksTarget(s.Services, func(v Service) (string, bool) { return v.Workload, v.P99Target > 0 }) {
-		terminal.Line(out, "NO TARGET: %s. To lend more, %s.", noTargetCost, noTargetFix)
+	if LacksTarget(s.Services, func(v Service) (string, bool) { return v.Workload, v.P99Target > 0 }) {
+		terminal.Line(out, "NO TARGET: %s. To lend more, %s.", NoTargetCost, NoTargetFix)
 	}
 	var tables []*terminal.Table
 	if len(s.Containers) > 0 {

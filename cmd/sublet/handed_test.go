@@ -18,7 +18,7 @@ func TestBuildsOfTheLabTakeTurns(t *testing.T) {
 	var builds sync.WaitGroup
 	for range 3 {
 		builds.Go(func() {
-			if path, err := buildLab(checkout); err != nil || path != "built" {
+			if path, err := buildProgram(checkout, "sublet-lab"); err != nil || path != "built" {
 				t.Errorf("got %q, %v", path, err)
 			}
 		})

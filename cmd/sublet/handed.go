@@ -15,33 +15,36 @@ import (
 	"sublet.example/sublet/internal/ops/cli"
 )
 
-const labName = "sublet-lab"
-
-// labCmd is a command of the test fleet. That is a program of its own, so that none of it runs as root on a node.
-type labCmd struct {
+// handedCmd is a command of another of Sublet's programs, which its tag "program" names. That program takes over the process.
+type handedCmd struct {
 	Args []string `arg:"" optional:""`
 }
 
-// BeforeReset is the first hook that kong calls, so the settings are left for sublet-lab to read.
-func (*labCmd) BeforeReset(call *kong.Context) error { return becomeLab(call.Args) }
+// BeforeReset is the first hook that kong calls, so the settings are left for the other program to read.
+func (*commands) BeforeReset(call *kong.Context) error {
+	if command := call.Selected(); command != nil && command.Passthrough {
+		return become(command, call.Args)
+	}
+	return nil
+}
 
-// becomeLab returns only if it fails.
-func becomeLab(args []string) error {
-	path, err := findLab()
+// become executes a command's program. It returns only if it fails.
+func become(command *kong.Node, args []string) error {
+	path, err := findProgram(command.Tag.Get("program"))
 	if err != nil {
 		return err
 	}
 	return fmt.Errorf("%s: %w", path, syscall.Exec(path, append([]string{path}, args...), os.Environ()))
 }
 
-// findLab looks beside this program. "go run" leaves nothing there, so it then builds sublet-lab from the checkout
+// findProgram looks beside this program. "go run" leaves nothing there, so it then builds the other from the checkout
 // that this program came from. The PATH is not searched, since it may hold another version.
-func findLab() (string, error) {
+func findProgram(name string) (string, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return "", err
 	}
-	beside := filepath.Join(filepath.Dir(self), labName)
+	beside := filepath.Join(filepath.Dir(self), name)
 	if _, err := os.Stat(beside); err == nil {
 		return beside, nil
 	}
@@ -50,16 +53,16 @@ func findLab() (string, error) {
 	if !filepath.IsAbs(source) { // A release is built with -trimpath.
 		return "", missing
 	}
-	path, err := buildLab(filepath.Dir(source))
+	path, err := buildProgram(filepath.Dir(source), name)
 	if err != nil {
 		return "", fmt.Errorf("%w (building it now failed: %w)", missing, err)
 	}
 	return path, nil
 }
 
-// buildLab builds sublet-lab from a folder of the checkout, and returns its path in Go's cache. Builds take turns, because each
+// buildProgram builds a program from a folder of the checkout, and returns its path in Go's cache. Builds take turns, because each
 // writes that file in place, and the kernel runs no program that is open for writing.
-func buildLab(dir string) (string, error) {
+func buildProgram(dir, name string) (string, error) {
 	folder, err := os.Open(dir)
 	if err != nil {
 		return "", err
@@ -68,19 +71,20 @@ func buildLab(dir string) (string, error) {
 	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	build := exec.Command("go", "tool", "-n", labName)
+	build := exec.Command("go", "tool", "-n", name)
 	build.Dir, build.Stderr = dir, os.Stderr
 	path, err := build.Output()
 	return strings.TrimSpace(string(path)), err
 }
 
-// completeCmd leaves the words of the test fleet's commands to sublet-lab.
+// completeCmd leaves the words of another program's commands to that program.
 type completeCmd struct{ cli.CompleteCmd }
 
 func (c *completeCmd) Run(call *kong.Context) error {
-	isLab := func(n *kong.Node) bool { return n.Name == c.Words[0] && n.Passthrough }
-	if len(c.Words) > 1 && slices.ContainsFunc(call.Model.Children, isLab) {
-		return becomeLab(call.Args)
+	commands := call.Model.Children
+	handed := slices.IndexFunc(commands, func(n *kong.Node) bool { return n.Name == c.Words[0] && n.Passthrough })
+	if len(c.Words) > 1 && handed >= 0 {
+		return become(commands[handed], call.Args)
 	}
 	return c.CompleteCmd.Run(call)
 }

@@ -22,6 +22,12 @@ type benchCmd struct {
 	Profile     bool   `help:"With --keep, also keep CPU and heap profiles of each process, one for every 30 s."`
 	Console     bool   `env:"-" help:"Serve the web console while it runs, and print the settings for 'sublet status' and the like."`
 
+	Tail time.Duration `env:"-" default:"1m" help:"The longest that the run goes on after its duration, for its containers to end."`
+
+	Hollow        int           `group:"For the control plane's limits" env:"-" placeholder:"N" help:"Simulate one node in full for every N that only copy its offers and kills."`
+	Teams         int           `group:"For the control plane's limits" env:"-" placeholder:"N" help:"Submit the work from this many teams, a few far busier than the rest, and mostly as jobs."`
+	ZoneRoundTrip time.Duration `group:"For the control plane's limits" env:"-" placeholder:"TIME" help:"Put the servers in three zones that are this far apart."`
+
 	Real              bool `group:"On this machine's kernel" env:"-" help:"Make each node a real agent on its own cores and memory, with real services and batch. It needs Linux and root."`
 	CopyMemory        bool `group:"On this machine's kernel" env:"-" help:"Batch copies its memory about, where it would otherwise only spin."`
 	FixedInstructions bool `group:"On this machine's kernel" env:"-" help:"Fix a request's work as instructions and memory reads, not as CPU time."`
@@ -41,6 +47,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	options := bench.Options{
 		Source: bench.Source{Path: c.File, Scale: c.Scale, Seed: c.Seed}, Policy: c.Policy,
 		Brokers: c.Brokers, LedgerApart: c.LedgerApart, BrokerCores: c.BrokerCores, ProbeAt: c.ProbeAt,
+		Load: bench.Load{Hollow: c.Hollow, Teams: c.Teams, ZoneRoundTrip: c.ZoneRoundTrip}, Tail: c.Tail,
 		History: c.History, Keep: c.Keep, Profile: c.Profile, Console: c.Console, Progress: os.Stderr,
 	}
 	if style := (metal.Style{CopyMemory: c.CopyMemory, FixedInstructions: c.FixedInstructions, NoProbe: c.NoProbe}); c.Real {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"sublet.example/sublet/internal/base/config"
 	queueclient "sublet.example/sublet/internal/batch/queue/client"
@@ -28,7 +29,7 @@ func (c *schedulersCmd) Run(ctx context.Context) error {
 	replies, errs := c.remote(credentials).CurrentReplicas(ctx)
 	troubled := 0
 	for i, reply := range replies {
-		problem := cmp.Or(reply.GetProblem(), reply.GetBrokerProblem())
+		problem := strings.Trim(reply.GetProblem()+"; "+reply.GetBrokerProblem(), "; ")
 		if errs[i] != nil {
 			problem = errs[i].Error()
 		} else if problem == "" && !reply.GetReachesBrokers() {

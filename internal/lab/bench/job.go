@@ -41,6 +41,7 @@ type job struct {
 	Dir  string // Its disk.
 	Harm harm.State
 
+	Load
 	Plan    Plan
 	Real    *metal.Place // Nil if the nodes are simulated.
 	CA      string
@@ -144,7 +145,7 @@ func issue(ca *pki.CA, request pki.Request) (*pki.Credentials, error) {
 func (a *assignment) suffer(state *harm.State) {
 	a.harm.Store(state)
 	a.gate.Set(state.Net)
-	a.membersGate.Set(netfault.Conditions{Deaf: state.Net.Deaf, Mute: state.Net.Mute})
+	a.membersGate.Set(netfault.Conditions{Deaf: state.Net.Deaf, Mute: state.Net.Mute, Delay: a.ZoneRoundTrip / 2})
 	a.credentials.SkewClock(state.Clock)
 }
 

@@ -93,7 +93,7 @@ func (r *Run) launchServers() (harness []int, err error) {
 
 // hire starts a worker on the given CPUs, with at most so many threads running Go code. Nil and zero set no limit.
 func (r *Run) hire(name string, j job, cpus []int, threads int) (*worker, error) {
-	j.Plan, j.CA, j.Dir = r.plan, r.caDir, filepath.Join(r.dir, "disks", name)
+	j.Load, j.Plan, j.CA, j.Dir = r.opts.Load, r.plan, r.caDir, filepath.Join(r.dir, "disks", name)
 	if j.Real = r.real; r.real != nil {
 		cpus = r.real.Rest
 	}

@@ -83,8 +83,8 @@ func (a *assignment) startNodes(ctx context.Context, s *scenario.Scenario, sink 
 	}
 	return fleet.Start(ctx, fleet.Options{
 		Scenario: s, Nodes: a.Nodes, Origin: a.origin, Brokers: a.Plan.Brokers(), CA: a.ca, Policy: policy, Sink: sink,
-		Peer: baseline.IsPeer(a.Run.Policy),
-		Log:  slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
+		Peer: baseline.IsPeer(a.Run.Policy), Hollow: a.Hollow,
+		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 }
 

@@ -49,16 +49,48 @@ type Options struct {
 	Brokers     int  // Zero keeps the scenario's.
 	LedgerApart bool // Run the ledger's three members as processes of their own.
 	BrokerCores int  // What each broker and member is held to. Zero holds none.
-	Part        *Part
-	Real        *metal.Style // If set, the nodes are real ones on this machine, or those of Part.RealGroup are.
+	Load
+	Part *Part
+	Real *metal.Style // If set, the nodes are real ones on this machine, or those of Part.RealGroup are.
 	// ProbeAt lists the times at which something outside the run strikes a server. They are probed like a fault of the scenario's.
 	ProbeAt []time.Duration
+	Tail    time.Duration // How long the run may go on after its duration, for its containers to end. Zero means a minute.
 
 	History  string // A folder to keep the history in. Empty keeps none.
 	Keep     string // A folder to keep logs, disks and certificates in. Empty uses a temporary one.
 	Console  bool   // Serve the web console, and issue an operator's certificate.
 	Profile  bool   // Write each worker's CPU and heap profiles beside its log.
 	Progress io.Writer
+}
+
+// Load is the options that bear on the control plane alone.
+type Load struct {
+	// Hollow is how many cheap nodes copy each fully simulated one. It lets one machine carry ten times the fleet. It is off
+	// because they have no services, and so say nothing of harvest or restoring: see journal/hollow-nodes.md.
+	Hollow int
+	// Teams, if set, is how many teams submit the work, as jobs and single tasks. Otherwise one caller submits single tasks.
+	Teams int
+	// ZoneRoundTrip, if set, puts the servers in three zones so far apart.
+	ZoneRoundTrip time.Duration
+}
+
+func (l Load) check(s *scenario.Scenario, real bool) error {
+	strikes := func(targets ...scenario.Target) bool {
+		return slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return slices.Contains(targets, f.Target) })
+	}
+	switch {
+	case l.Hollow < 0:
+		return errors.New("hollow: must not be negative")
+	case l.Hollow > 0 && (real || strikes(scenario.Nodes, scenario.Agents)):
+		return errors.New("hollow: can't go with real nodes, or with faults of nodes or agents")
+	case l.Teams < 0 || l.Teams > maxTeams:
+		return fmt.Errorf("teams: must be from 0 to %d", maxTeams)
+	case l.Teams > 0 && (real || strikes(scenario.Scheduler)):
+		return errors.New("teams: can't go with real nodes, or with faults of the scheduler")
+	case l.ZoneRoundTrip < 0:
+		return errors.New("zone-round-trip: must not be negative")
+	}
+	return nil
 }
 
 // Part makes this machine one of several.
@@ -94,8 +126,13 @@ func (o *Options) check() (*scenario.Scenario, error) {
 		return nil, errors.New("real-group: on many machines, it and real need each other")
 	case slices.ContainsFunc(o.ProbeAt, func(at time.Duration) bool { return at < 0 || at >= s.Duration }):
 		return nil, fmt.Errorf("probe-at: must be within the scenario's %v", s.Duration)
+	case o.Tail != 0 && o.Tail < shortestTail:
+		return nil, fmt.Errorf("tail: must be at least %v", shortestTail)
 	case o.Profile && o.Keep == "":
 		return nil, errors.New("profile: needs a folder to keep")
+	}
+	if err := o.Load.check(s, o.Real != nil); err != nil {
+		return nil, err
 	}
 	if err := mustBeEmpty("history", o.History); err != nil {
 		return nil, err

@@ -36,7 +36,7 @@ func (r *Run) glance() (sum glance, whole bool) {
 
 func (r *Run) showProgress(ctx context.Context) error {
 	r.say("%s: %d nodes, %d brokers, %v and a tail of at most %v",
-		r.scenario.Name, r.scenario.Size(), r.scenario.Brokers, r.scenario.Duration, longestTail)
+		r.scenario.Name, r.scenario.Size(), r.scenario.Brokers, r.scenario.Duration, r.opts.Tail)
 	var cpuBefore time.Duration
 	var regained int
 	for at := r.now().Truncate(progressEvery) + progressEvery; ; at += progressEvery {

@@ -25,8 +25,8 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// longestTail is how long a run goes on after its duration, for its containers to end.
-const longestTail = time.Minute
+// For [Options.Tail].
+const shortestTail, defaultTail = 2 * time.Second, time.Minute
 
 // Run is one machine's part of a run.
 type Run struct {
@@ -69,7 +69,7 @@ func New(opts Options) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	opts.Progress = cmp.Or(opts.Progress, io.Discard)
+	opts.Progress, opts.Tail = cmp.Or(opts.Progress, io.Discard), cmp.Or(opts.Tail, defaultTail)
 	r := &Run{opts: opts, scenario: s, head: simnode.Describe(s, history.Bench, opts.Policy, opts.Source.Scale)}
 	if part := opts.Part; part != nil {
 		if r.ca, err = pki.LoadCA(part.CA); err != nil {
@@ -215,7 +215,7 @@ func (r *Run) awaitEnd(ctx context.Context, drained func(context.Context) error)
 	if err := r.sleepUntil(ctx, r.scenario.Duration+glanceAge); err != nil {
 		return 0, err
 	}
-	limit := r.scenario.Duration + longestTail
+	limit := r.scenario.Duration + r.opts.Tail
 	tail, cancel := context.WithTimeout(ctx, limit-r.now())
 	defer cancel()
 	if drained(tail) != nil {

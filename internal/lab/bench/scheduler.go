@@ -47,8 +47,8 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 	at := func(mono.Time) time.Duration { return time.Since(origin) }
 	tap := &schedulerTap{schedtap.Observer{Tap: history.NewSchedulerTap(record, a.Run), At: at}, record}
 	options := server.Options{
-		Dir: a.Dir, Observer: tap, Logger: a.log, CountFromOne: true,
-		Client: client.Options{Pool: pool, Brokers: a.Plan.Brokers(), TLS: a.credentials.ClientTLS(), Dial: a.gate.Dial},
+		Dir: a.Dir, Observer: tap, Logger: a.log, CountFromOne: true, CommitDelay: a.ZoneRoundTrip,
+		Client: client.Options{Pool: pool, Brokers: a.Plan.Brokers(), TLS: a.credentials.ClientTLS(), Dial: a.dialAcrossZones()},
 	}
 	if a.Serve {
 		options.Credentials = a.credentials
@@ -64,7 +64,11 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 	defer time.AfterFunc(s.Duration-a.now(), func() { batch.SetPaused(true) }).Stop()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return batch.Run(ctx) })
-	group.Go(func() error { return a.submit(ctx, s, batch, tap) })
+	submit := a.submit
+	if a.Teams > 0 {
+		submit = a.submitAsTeams
+	}
+	group.Go(func() error { return submit(ctx, s, batch, tap) })
 	group.Go(func() error { return a.probe(ctx, s, batch) })
 	group.Go(func() error { return a.show(ctx, record, func() glance { return glanceAt(batch) }) })
 	return group.Wait()

@@ -59,6 +59,8 @@ type Options struct {
 	// CountFromOne numbers the tasks 1, 2, 3, for a harness that names them before it submits them. It is off because
 	// a lost or restored folder would then use ids again; see journal/task-ids.md.
 	CountFromOne bool
+	// CommitDelay is added to each commit, for a harness whose lone scheduler stands for replicas in other zones.
+	CommitDelay time.Duration
 
 	// For tests. Nil means none.
 	files      vfs.FS // In place of the real ones, beneath the database.

@@ -311,6 +311,7 @@ func (t *term) commit(ctx context.Context, changes queue.Changes) error {
 	if err := t.propose(ctx, last, &pb.Entry{Change: change}); err != nil {
 		return err
 	}
+	time.Sleep(t.options.CommitDelay)
 	t.sequence, t.savedAt = t.sequence+1, mono.Now()
 	return nil
 }

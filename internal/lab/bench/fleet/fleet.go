@@ -31,13 +31,16 @@ type Options struct {
 	Peer     bool          // Policy is another system's. See simnode.Fleet.Peer.
 	Sink     history.Sink  // Nil keeps no history.
 	Log      *slog.Logger  // Nil discards.
+	// Hollow is how many hollow nodes copy each one that is simulated in full. Apply does not strike them.
+	Hollow int
 }
 
 // Fleet is some running nodes. Census may be called at any time, and the rest by one goroutine.
 type Fleet struct {
-	opts  Options
-	nodes map[int]*node
-	turns turns
+	opts   Options
+	nodes  map[int]*node
+	hollow []*hollow
+	turns  turns
 }
 
 // Start boots the nodes. They run until Stop.
@@ -46,21 +49,41 @@ func Start(ctx context.Context, opts Options) (*Fleet, error) {
 	if opts.Sink == nil {
 		opts.Sink = Nowhere{}
 	}
+	if opts.Policy == nil {
+		opts.Policy = planner.New
+	}
 	f := &Fleet{opts: opts, nodes: make(map[int]*node, len(opts.Nodes)), turns: newTurns()}
-	machines, all := simnode.NewFleet(opts.Scenario), opts.Scenario.Nodes()
-	machines.Peer = opts.Peer
-	for _, index := range opts.Nodes {
-		n, err := newNode(f, machines, all[index])
-		if err == nil {
-			f.nodes[index] = n
-			err = n.settle(ctx)
-		}
-		if err != nil {
-			f.Stop()
-			return nil, err
-		}
+	if err := f.boot(ctx); err != nil {
+		f.Stop()
+		return nil, err
 	}
 	return f, nil
+}
+
+func (f *Fleet) boot(ctx context.Context) error {
+	machines, all := simnode.NewFleet(f.opts.Scenario), f.opts.Scenario.Nodes()
+	machines.Peer = f.opts.Peer
+	models := map[int]*node{} // The newest of each group.
+	for _, index := range f.opts.Nodes {
+		which := all[index]
+		if of := models[which.Group]; of != nil && of.model != nil && len(*of.model.copies.Load()) < f.opts.Hollow {
+			h, err := f.startHollow(ctx, which, of)
+			if err != nil {
+				return err
+			}
+			f.hollow = append(f.hollow, h)
+			continue
+		}
+		n, err := newNode(f, machines, which)
+		if err != nil {
+			return err
+		}
+		f.nodes[index], models[which.Group] = n, n
+		if err := n.settle(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *Fleet) now() time.Duration { return mono.Now().Sub(f.opts.Origin) }
@@ -93,6 +116,9 @@ func (f *Fleet) Stop() {
 		n.dropAgent()
 		n.live.Unlock()
 	}
+	for _, h := range f.hollow {
+		h.stop()
+	}
 }
 
 // Census adds up the nodes' own records.
@@ -102,6 +128,9 @@ func (f *Fleet) Census() Census {
 		n.live.Lock()
 		sum.Add(n.counter.Census)
 		n.live.Unlock()
+	}
+	for _, h := range f.hollow {
+		sum.Add(h.census())
 	}
 	return sum
 }

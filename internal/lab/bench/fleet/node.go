@@ -18,6 +18,7 @@ import (
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/node/agent"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/planner"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
 )
@@ -33,6 +34,7 @@ type node struct {
 	gate        netfault.Gate
 	arrivals    arrivals
 	live        *simnode.Live
+	model       *model                  // Nil unless hollow nodes copy it.
 	process     atomic.Pointer[process] // Nil while no agent runs.
 
 	// live guards the rest.
@@ -42,17 +44,26 @@ type node struct {
 	faults  harm.Faults
 }
 
-func newNode(f *Fleet, machines *simnode.Fleet, which scenario.Node) (*node, error) {
+func (f *Fleet) issue(which scenario.Node) (*pki.Credentials, error) {
 	bundle, err := f.opts.CA.Issue(pki.Request{Identity: pki.Identity{Role: pki.Node, Name: which.Name, Pools: []string{pki.AnyPool}}})
 	if err != nil {
 		return nil, err
 	}
-	group := &f.opts.Scenario.Fleet[which.Group]
-	n := &node{fleet: f, name: which.Name, group: group.Name}
-	if n.credentials, err = bundle.Credentials(); err != nil {
+	return bundle.Credentials()
+}
+
+func newNode(f *Fleet, machines *simnode.Fleet, which scenario.Node) (*node, error) {
+	credentials, err := f.issue(which)
+	if err != nil {
 		return nil, err
 	}
+	group := &f.opts.Scenario.Fleet[which.Group]
+	n := &node{fleet: f, name: which.Name, group: group.Name, credentials: credentials}
 	n.counter = counter{Sink: f.opts.Sink, Census: Census{Capacity: group.Capacity}}
+	if f.opts.Hollow > 0 {
+		n.model = newModel()
+		n.counter.Sink = &modelSink{Sink: f.opts.Sink, model: n.model, node: n}
+	}
 	n.tap = history.NewNodeTap(&n.counter, which.Index)
 	n.machine = machines.New(which, n.tap, simnode.Clock{Origin: f.opts.Origin}, f.now())
 	n.live = simnode.NewLive(n.machine, func() { n.process.Load().step() })
@@ -139,11 +150,19 @@ func (n *node) settle(ctx context.Context) error {
 	opts := &n.fleet.opts
 	p, err := startProcess(ctx, n.live, agent.Options{
 		Node: n.name, Machine: n.name, Labels: map[string]string{GroupLabel: n.group},
-		Host: n.machine, Now: n.machine.Now, Policy: opts.Policy, Tap: (*linkTap)(n),
+		Host: n.machine, Now: n.machine.Now, Policy: n.newPolicy, Tap: (*linkTap)(n),
 		Brokers: opts.Brokers, Dial: n.dial, Logs: n, Log: opts.Log.With("node", n.name),
 	})
 	n.process.Store(p)
 	return err
+}
+
+func (n *node) newPolicy(history []byte) planner.Policy {
+	policy := n.fleet.opts.Policy(history)
+	if n.model != nil {
+		return modelPolicy{policy, n.model}
+	}
+	return policy
 }
 
 func (n *node) dial(ctx context.Context, broker string) (net.Conn, error) {
@@ -154,9 +173,13 @@ func (n *node) dial(ctx context.Context, broker string) (net.Conn, error) {
 	if len(n.fleet.opts.Scenario.Faults) > 0 { // It costs system calls, and matters only during a cut.
 		raw = &watched{Conn: raw, socket: netfault.Socket(raw), arrivals: &n.arrivals}
 	}
-	config := n.credentials.ClientTLS()
+	return n.fleet.secure(ctx, raw, n.credentials)
+}
+
+func (f *Fleet) secure(ctx context.Context, raw net.Conn, credentials *pki.Credentials) (net.Conn, error) {
+	config := credentials.ClientTLS()
 	config.NextProtos = []string{wire.ALPN}
-	return n.fleet.turns.handshake(ctx, raw, config)
+	return f.turns.handshake(ctx, raw, config)
 }
 
 // ReadLog implements agent.Logs. A simulated container prints nothing.

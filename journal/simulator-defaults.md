@@ -28,11 +28,28 @@ Not traced. The suspects: a real task spends CPU on faulting its memory in befor
 We chose 4.6, because it is a measured price, it is the only one tried whose harvest is within 0.05 (on average: seed 3 alone is 0.09 low), and it errs on the harsh side. `sweep_cost` sets another.
 **A gain that comes from sweeping less must also show at 0.8, or on a kernel.**
 
+## What was missing: time, and not CPU
+
+4.6 is no longer the default. The histories of one node of 7 cores, with overcommit, showed the difference. On the kernel a task of 0.75 GiB was paused and let go dozens of times, for 2 to 8 s in all.
+In the simulator at 0.8 it was paused once, for about 1 s. A real task must touch its pages before they can be swept, and each rise of its line costs a round of unthrottling, pausing, reading and a new pass.
+
+| Sweep; faults; lag after each growth | `real-node` | With overcommit, 7 cores | `real-large` |
+| --- | --- | --- | --- |
+| The kernel | 0.22 | 0.18, one run | 0.10 |
+| 0.8; none; none | 0.41 | 0.44 | 0.24 |
+| 0.8; 0.6; none | 0.34 | 0.35 | 0.21 |
+| 1.5; 1.0; none | 0.30 | 0.28 | 0.18 |
+| 0.8; 0.6; 0.2 s | 0.28 | 0.27 | 0.15 |
+| **0.8; 0.6; 0.4 s: the default** | 0.23 | 0.21 | 0.14 |
+| 0.8; 0.6; 0.6 s | 0.16 | 0.14 | 0.09 |
+
+Both costs are measured. The lag is fitted to these three, all under the memory rule of 0.3.0, so a new rule must be checked against a kernel again. Rework is still a third of the kernel's.
+
 ## The rule of 0.3.0 on each machine
 
 `sublet replay`, seed 1, on 200 nodes for `rush`, 6 for `day`, and about 20 for the others. Each cell is the share of the ceiling, rework, and the share of starts that were killed. No promise broke.
 
-| | No threads, sweeps at 0.6 | Threads, 0.6 | Threads, 4.6: the default |
+| | No threads, sweeps at 0.6 | Threads, 0.6 | Threads, 4.6 |
 | --- | --- | --- | --- |
 | `rush` | 0.79, 0.13, 41% | 0.34, 0.37, 65% | 0.25, 0.39, 75% |
 | `hover` | 0.74, 0.04, 73% | 0.30, 0.33, 90% | 0.23, 0.32, 93% |
@@ -43,7 +60,7 @@ We chose 4.6, because it is a measured price, it is the only one tried whose har
 | `memory-bound` | 0.74, 0.02, 63% | 0.54, 0.01, 63% | 0.31, 0.05, 88% |
 | `churn` | 0.80, 0.00, 5% | 0.65, 0.01, 7% | 0.19, 0.03, 30% |
 
-Under the default every one breaks the guard on `slowdown`, and `hover` has 107 reversals a node-hour.
+At 4.6 every one breaks the guard on `slowdown`, and `hover` has 107 reversals a node-hour.
 `churn` measures the control plane, so its file names the first machine, as do the demo and the manual's example.
 
 ## What the harsher machine found

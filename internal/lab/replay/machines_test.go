@@ -25,3 +25,9 @@ func (t Trial) runOnBothMachines(test *testing.T) error {
 	}
 	return err
 }
+
+// onColdHost is the trial on a virtual machine whose host must first back each huge page.
+func (t Trial) onColdHost() Trial {
+	t.Scenario = strings.Replace(t.Scenario, "\nbatch:\n", "\nbatch:\n  sweep_cost: 4.6\n  fault_cost: 0\n", 1)
+	return t
+}

@@ -82,11 +82,11 @@ func TestVictimsWithSmallPagesAreGoneBeforeTheLeaseHasFaded(t *testing.T) {
 	if _, err := Draw(3408770).onKinderMachine().Run(t.Context(), Options{}); err != nil {
 		t.Errorf("with pages that were made huge: %v", err)
 	}
-	_, err := Draw(3408770).WithoutOvercommit().Run(t.Context(), Options{})
+	_, err := Draw(3408770).WithoutOvercommit().onColdHost().Run(t.Context(), Options{})
 	knownbug.Shows(t, "victims-outlast-the-fade", "^over_grant on ", err)
 }
 
 func TestSweepsKeepWithinTheGrantOfAnAgentThatHasJustRestarted(t *testing.T) {
-	_, err := Draw(3414846).WithoutOvercommit().Run(t.Context(), Options{})
+	_, err := Draw(3414846).WithoutOvercommit().onColdHost().Run(t.Context(), Options{})
 	knownbug.Shows(t, "sweeps-outlast-the-grant", "^over_grant on .* batch used", err)
 }

@@ -202,11 +202,12 @@ func readPoints(v value) []Point {
 }
 
 func readBatch(v value) Batch {
-	key := v.keys("per_hour", "bursts", "tasks", "threads_per_core", "sweep_cost")
+	key := v.keys("per_hour", "bursts", "tasks", "threads_per_core", "sweep_cost", "fault_cost")
 	b := Batch{
 		ThreadsPerCore: optional(key("threads_per_core"), 1, whole, 0, 64),
 		SweepCost:      optional(key("sweep_cost"), defaultSweepCost, number, 0.1, 100),
 	}
+	b.FaultCost = optional(key("fault_cost"), defaultFaultCost*float64(min(1, b.ThreadsPerCore)), number, 0, 100)
 	if rate := key("per_hour"); rate.given() || !key("bursts").given() {
 		b.PerHour = scalar(rate, fmt.Sprintf("backlog, or a number from 0 to %d", maxPerHour), func(s string) (float64, bool) {
 			if b.Backlog = strings.EqualFold(s, "backlog"); b.Backlog {

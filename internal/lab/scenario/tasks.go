@@ -24,11 +24,15 @@ type Batch struct {
 	ThreadsPerCore int
 	// SweepCost is the core-seconds that the simulated machine charges for making a GiB of a task's memory huge.
 	SweepCost float64
+	// FaultCost is the core-seconds that a task takes to touch a new GiB, before which that can't be made huge. Zero means no wait.
+	FaultCost float64
 }
 
-// defaultSweepCost is the most that a GiB has cost the sweepers of a real run, on a virtual machine whose host had first to back
-// each huge page. The least is 0.8, but with that the simulated harvest is well above a kernel's: see journal/simulator-defaults.md.
-const defaultSweepCost = 4.6
+// defaultSweepCost is what a GiB cost the sweepers of real runs. It rises to 4.6 on a virtual machine whose host must first back each huge page.
+const defaultSweepCost = 0.8
+
+// defaultFaultCost is what small pages cost on a kernel. It holds where threads are counted.
+const defaultFaultCost = 0.6
 
 // BacklogPerNode is the length of a backlog's queue, for each node.
 const BacklogPerNode = 2

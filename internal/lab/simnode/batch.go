@@ -91,7 +91,19 @@ const (
 	throttled              // The kernel killed it under a quota.
 )
 
-func (l *life) collapsing() bool { return l.collapse && l.stage <= working && l.pages.unswept > 0 }
+func (l *life) collapsing() bool {
+	return l.collapse && l.stage <= working && l.pages.unswept > 0 && l.pages.untouched == 0
+}
+
+// faultIn gives each container a step in which to touch its new pages, with threads that each get that share of a core.
+func (b *batch) faultIn(thread float64) {
+	for i := range b.lives {
+		p, request := &b.lives[i].pages, b.list[i].Request.CPU.Cores()
+		if p.untouched > 0 && p.faultIn(min(request*b.speed, math.Ceil(request)*thread)) {
+			b.refresh()
+		}
+	}
+}
 
 func (b *batch) run(span float64) {
 	b.odometer += b.speed * span

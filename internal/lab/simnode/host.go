@@ -86,7 +86,7 @@ func (m *Machine) Start(id container.ID, spec *container.Spec) error {
 	if !m.Running() {
 		return errStopped
 	}
-	b, now := &m.batch, m.Now()
+	b, mix, now := &m.batch, &m.fleet.scenario.Batch, m.Now()
 	runTime, ok := scenario.RunTime(spec)
 	b.list = append(b.list, host.Container{
 		ID: id, Request: spec.Request, Priority: spec.Priority, Notice: spec.Notice, Deadline: spec.Deadline,
@@ -94,7 +94,7 @@ func (m *Machine) Start(id container.ID, spec *container.Spec) error {
 	})
 	b.lives = append(b.lives, life{
 		timer: m.now + startUp, runTime: runTime.Seconds(), written: written{started: m.At(), ended: Never},
-		pages:  pages{collapsible: scenario.HugeShare(spec), sweepCost: m.fleet.scenario.Batch.SweepCost},
+		pages:  pages{collapsible: scenario.HugeShare(spec), sweepCost: mix.SweepCost, faultCost: mix.FaultCost},
 		denial: denial{countedAt: m.now, odometer: b.odometer},
 	})
 	m.tap.Started(m.At(), id, spec.Request)

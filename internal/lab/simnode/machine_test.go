@@ -206,7 +206,7 @@ func TestUnservedWorkIsCarriedOn(t *testing.T) {
 	}
 }
 
-func TestThreadsAreCountedAndSweepsAreDearByDefault(t *testing.T) {
+func TestThreadsAreCountedAndSweepsWaitForPageFaultsByDefault(t *testing.T) {
 	s, err := scenario.Parse("test", []byte(`{name: test, duration: 1h, counters: smooth,
 fleet: [{name: n, nodes: 1, cpu: 8, memory: 16Gi, services: [{name: s, p99_target: 40ms, cpu_request: 8, memory_request: 16Gi, cpu: {points: [[0s, 0.5]]}, memory: {points: [[0s, 0]]}}]}],
 batch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1m}]}}`))
@@ -219,7 +219,7 @@ batch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1m}]}
 	r.runTo(10 * time.Second)
 	const gaps = 0.55
 	near(t, "the speed", float64(r.steps[99].Speed), gaps, 0.01)
-	near(t, "huge GiB", r.Containers()[0].Huge.GiB(), 10*gaps/4.6, 0.02)
+	near(t, "huge GiB", r.Containers()[0].Huge.GiB(), ((10-0.4)*gaps-4*0.6)/0.8, 0.05)
 }
 
 func TestAThreadGetsLittleMoreThanItsCoresGaps(t *testing.T) {

@@ -14,6 +14,10 @@ const (
 	scanCost          = 0.02 // Finding that it can't be collapsed.
 )
 
+// sweepLag is the steps that a collapse loses whenever its container grows. On a kernel the container is unthrottled, paused and read
+// again, and its sweeper starts a new pass. It is the one number here that is fitted: see journal/simulator-defaults.md.
+const sweepLag = 4
+
 // smallCost is the cost of freeing a GiB of small pages while so many victims do that. The curve passes through the
 // measured 0.21 for four.
 func smallCost(victims float64) float64 {
@@ -26,14 +30,30 @@ type pages struct {
 	held, huge  float64
 	collapsible float64 // The share of held that can become huge.
 	sweepCost   float64 // Core-seconds for each GiB that does.
+	faultCost   float64 // Core-seconds for touching a GiB.
 	unswept     float64 // Core-seconds until a collapse has been over all of it.
+
+	// After each growth the collapse waits for lag steps, and then until the task has touched its new pages.
+	lag       int
+	untouched float64 // Core-seconds.
 }
 
 // grow adds small pages. The next pass scans the old small pages again.
 func (p *pages) grow(to float64) {
-	p.held = to
+	p.untouched += (to - p.held) * p.faultCost / gib
+	p.held, p.lag = to, sweepLag
 	goal := p.collapsible * to
 	p.unswept = ((goal-p.huge)*p.sweepCost + (to-goal)*scanCost) / gib
+}
+
+// faultIn gives the task one step with so many cores, and reports whether that ended the collapse's wait.
+func (p *pages) faultIn(cores float64) (done bool) {
+	if p.lag > 0 {
+		p.lag--
+		return false
+	}
+	p.untouched = max(0, p.untouched-cores*stepSeconds)
+	return p.untouched == 0
 }
 
 func (p *pages) sweep(coreSeconds float64) {

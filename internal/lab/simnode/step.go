@@ -34,6 +34,7 @@ func (m *Machine) beginStep() {
 	s.demand = demand{cores: m.group.Capacity.CPU.Cores()}
 	m.memory.from, m.memory.to, m.memory.cache = 0, 0, 0
 	m.loadServices()
+	m.batch.faultIn(s.demand.threadPace())
 	m.plan()
 }
 

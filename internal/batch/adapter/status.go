@@ -10,6 +10,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/kube/kubeapi"
 )
 
 const (
@@ -158,19 +159,10 @@ type verdict struct {
 
 const deletedReason = "Deleted"
 
-// reasons are the kubelet's words where it has any, and otherwise Sublet's own.
-var reasons = map[container.Reason]string{
-	container.Exited: "Error", container.OverMemory: "OOMKilled", container.PastDeadline: "DeadlineExceeded",
-	container.FailedToStart: "StartError", container.OverDisk: "OverDisk", container.Stopped: "Stopped",
-	container.ReclaimedCPU: "ReclaimedCPU", container.ReclaimedMemory: "ReclaimedMemory", container.KernelOOM: "KernelOOM",
-	container.LeaseExpired: "LeaseExpired", container.NodeLost: "NodeLost", container.Drained: "Drained",
-	container.NodeFault: "NodeFault", container.BadOutput: "BadOutput",
-}
-
 // verdictOf lets a pod succeed only if it exited by itself. One that exits 0 on SIGTERM has not done its work.
 func verdictOf(f fate, deleting bool) verdict {
 	end := f.end
-	v := verdict{phase: corev1.PodFailed, reason: cmp.Or(reasons[end.Reason], "Killed"), message: end.Detail, code: cmp.Or(end.ExitCode, killedCode)}
+	v := verdict{phase: corev1.PodFailed, reason: kubeapi.ReasonOf(end.Reason), message: end.Detail, code: cmp.Or(end.ExitCode, killedCode)}
 	switch {
 	case f.stage == rejected:
 		v.reason, v.code, v.condition = "Unsupported", notStartedCode, Rejected
@@ -183,7 +175,7 @@ func verdictOf(f fate, deleting bool) verdict {
 		v.phase, v.reason, v.code = corev1.PodSucceeded, "Completed", 0
 	case end.Reason == container.FailedToStart:
 		v.code = notStartedCode
-	case end.Reason.Disrupted(), end.Reason == container.Stopped:
+	case kubeapi.IsDisruption(end.Reason):
 		v.condition = corev1.DisruptionTarget
 	}
 	return v

@@ -12,6 +12,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/grant"
 )
 
@@ -27,13 +28,13 @@ func TestEveryEndIsShownWithItsReason(t *testing.T) {
 		state := status.ContainerStatuses[0].State.Terminated
 		disrupted := slices.ContainsFunc(status.Conditions, func(c corev1.PodCondition) bool { return c.Type == corev1.DisruptionTarget })
 		switch exited := reason == container.Exited; {
-		case reasons[reason] == "":
+		case kubeapi.ReasonOf(reason) == kubeapi.ReasonOf(0):
 			t.Errorf("%v has no name", reason)
 		case (status.Phase == corev1.PodSucceeded) != exited, (state.ExitCode == 0) != exited:
 			t.Errorf("%v shows as %s, with the code %d", reason, status.Phase, state.ExitCode)
 		case disrupted != (reason.Disrupted() || reason == container.Stopped):
 			t.Errorf("%v: DisruptionTarget is %v", reason, disrupted)
-		case !exited && (news.reason != reasons[reason] || !strings.Contains(news.message, "the readings")):
+		case !exited && (news.reason != kubeapi.ReasonOf(reason) || !strings.Contains(news.message, "the readings")):
 			t.Errorf("%v has the event %+v", reason, news)
 		}
 	}

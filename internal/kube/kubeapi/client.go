@@ -94,8 +94,9 @@ func (c *Client) Pods(namespace string) *gentype.ClientWithList[*corev1.Pod, *co
 }
 
 // Nodes returns the cluster's Nodes.
-func (c *Client) Nodes() *gentype.Client[*corev1.Node] {
-	return typed[corev1.Node](c, c.core, "nodes", "")
+func (c *Client) Nodes() *gentype.ClientWithList[*corev1.Node, *corev1.NodeList] {
+	return gentype.NewClientWithList("nodes", c.core, c.parameters, "",
+		func() *corev1.Node { return new(corev1.Node) }, func() *corev1.NodeList { return new(corev1.NodeList) })
 }
 
 // Events returns the events of a namespace.

@@ -9,16 +9,20 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/apimachinery/pkg/watch"
+	"k8s.io/client-go/gentype"
 	"k8s.io/client-go/tools/cache"
 )
 
-// PodSink takes what FollowPods sees, from one goroutine, and may keep the pods. It never sees a pod go back in time.
-type PodSink interface {
-	// Listed gives every pod. It comes first, and again after a gap.
-	Listed(pods []*corev1.Pod)
-	Changed(pod *corev1.Pod)
-	Deleted(pod *corev1.Pod)
+// Sink takes what a watch sees, from one goroutine, and may keep the objects. It never sees one go back in time.
+type Sink[T any] interface {
+	// Listed gives every object. It comes first, and again after a gap.
+	Listed(all []T)
+	Changed(T)
+	Deleted(T)
 }
+
+// PodSink takes what FollowPods sees.
+type PodSink = Sink[*corev1.Pod]
 
 // ListAge is how old a list of pods may be.
 type ListAge bool
@@ -36,21 +40,31 @@ type Selector struct{ Fields, Labels string }
 // FollowPods watches some pods, through any outage, until ctx ends. patience is the
 // longest pause between two attempts, before jitter.
 func (c *Client) FollowPods(ctx context.Context, which Selector, age ListAge, patience time.Duration, sink PodSink) {
-	pods := c.Pods("")
+	follow[corev1.Pod](ctx, c.Pods(""), which, age, patience, sink)
+}
+
+// FollowNodes is FollowPods for every Node.
+func (c *Client) FollowNodes(ctx context.Context, patience time.Duration, sink Sink[*corev1.Node]) {
+	follow[corev1.Node](ctx, c.Nodes(), Selector{}, Cached, patience, sink)
+}
+
+func follow[T any, P object[T], L runtime.Object](
+	ctx context.Context, objects *gentype.ClientWithList[P, L], which Selector, age ListAge, patience time.Duration, sink Sink[P],
+) {
 	source := &cache.ListWatch{
 		ListWithContextFunc: func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
 			if o.FieldSelector, o.LabelSelector = which.Fields, which.Labels; age == Fresh {
 				o.ResourceVersion = ""
 			}
-			return pods.List(ctx, o)
+			return objects.List(ctx, o)
 		},
 		WatchFuncWithContext: func(ctx context.Context, o metav1.ListOptions) (watch.Interface, error) {
 			o.FieldSelector, o.LabelSelector = which.Fields, which.Labels
-			return pods.Watch(ctx, o)
+			return objects.Watch(ctx, o)
 		},
 	}
 	backoff := &wait.Backoff{Duration: 500 * time.Millisecond, Factor: 2, Jitter: 1, Steps: 100, Cap: patience}
-	cache.NewReflectorWithOptions(plainLists{source}, &corev1.Pod{}, store{sink}, cache.ReflectorOptions{
+	cache.NewReflectorWithOptions(plainLists{source}, P(new(T)), store[P]{sink}, cache.ReflectorOptions{
 		Name: which.Fields, Backoff: backoff,
 	}).RunWithContext(ctx)
 }
@@ -60,27 +74,27 @@ type plainLists struct{ *cache.ListWatch }
 
 func (plainLists) IsWatchListSemanticsUnSupported() bool { return true }
 
-// store is a PodSink as a reflector wants it.
-type store struct{ sink PodSink }
+// store is a Sink as a reflector wants it.
+type store[P metav1.Object] struct{ sink Sink[P] }
 
 // slim drops about half of a pod's size. An update that leaves these out keeps the server's.
-func slim(object any) *corev1.Pod {
-	pod := object.(*corev1.Pod)
-	pod.ManagedFields = nil
-	return pod
+func (store[P]) slim(object any) P {
+	typed := object.(P)
+	typed.SetManagedFields(nil)
+	return typed
 }
 
-func (s store) Add(object any) error    { s.sink.Changed(slim(object)); return nil }
-func (s store) Update(object any) error { s.sink.Changed(slim(object)); return nil }
-func (s store) Delete(object any) error { s.sink.Deleted(slim(object)); return nil }
-func (s store) Resync() error           { return nil }
+func (s store[P]) Add(object any) error    { s.sink.Changed(s.slim(object)); return nil }
+func (s store[P]) Update(object any) error { s.sink.Changed(s.slim(object)); return nil }
+func (s store[P]) Delete(object any) error { s.sink.Deleted(s.slim(object)); return nil }
+func (s store[P]) Resync() error           { return nil }
 
-func (s store) Replace(objects []any, _ string) error {
-	pods := make([]*corev1.Pod, len(objects))
+func (s store[P]) Replace(objects []any, _ string) error {
+	all := make([]P, len(objects))
 	for i, object := range objects {
-		pods[i] = slim(object)
+		all[i] = s.slim(object)
 	}
-	s.sink.Listed(pods)
+	s.sink.Listed(all)
 	return nil
 }
 

@@ -58,7 +58,7 @@ func BrokerProblem(now mono.Time, s *session.Core) string {
 }
 
 func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
-	request, used, quota := t.shape.Request, c.placer.Used(t.shape.Team), quotaOf(c.Terms(t.job.teamName()))
+	request, used, quota := t.shape.Request, c.placer.Used(t.shape.Team), c.byName.Terms(t.job.teamName()).Quota
 	var lent, most grant.Resources
 	var large, lagging, older, refusing int
 	for _, n := range c.session.Nodes() {

@@ -8,8 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"sublet.example/sublet/api/apipb"
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	v1 "sublet.example/sublet/proto/sublet/v1"
@@ -18,8 +16,6 @@ import (
 const (
 	// DefaultTeam has the tasks of operators and schedulers that are members of no other.
 	DefaultTeam = "default"
-	// otherTeams is the policy's entry for each team that has none.
-	otherTeams = "*"
 	// submitters begins the name of each owner that sees only its own tasks. Owners are stored as ROLE/NAME.
 	submitters = "submitter/"
 )
@@ -30,7 +26,7 @@ var ErrNotAllowed = errors.New("the pool's policy does not allow it")
 // teams is what the policy says of teams. The queue stores it, so that it holds while no broker can be reached.
 type teams struct {
 	policy  *pb.Teams
-	byName  map[string]*v1.Team // Of teams and of their members.
+	byName  placement.Roster
 	numbers map[string]placement.Team
 }
 
@@ -48,32 +44,16 @@ func (c *Core) ReplayTeams(policy *pb.Teams) {
 	if policy == nil {
 		return
 	}
-	c.policy, c.byName = policy, map[string]*v1.Team{}
-	for _, team := range policy.GetTeams() {
-		c.byName[team.GetName()] = team
-		for _, member := range team.GetMembers() {
-			c.byName[member] = team
-		}
-	}
+	c.policy, c.byName = policy, placement.NewRoster(policy.GetTeams())
 	for name := range c.numbers {
 		c.setTerms(name)
 	}
 }
 
-func (c *Core) setTerms(name string) {
-	terms := c.Terms(name)
-	c.placer.SetTerms(c.numbers[name], placement.Terms{Weight: cmp.Or(terms.GetWeight(), 1), Quota: quotaOf(terms)})
-}
-
-func quotaOf(terms *v1.Team) grant.Total { return grant.Total(apipb.ResourcesFrom(terms.GetQuota())) }
+func (c *Core) setTerms(name string) { c.placer.SetTerms(c.numbers[name], c.byName.Terms(name)) }
 
 // Terms returns the policy's entry for a team, which may be nil.
-func (s *teams) Terms(team string) *v1.Team {
-	if entry := s.byName[team]; entry.GetName() == team { // A submitter that has since become a member still has tasks in a team of its own.
-		return entry
-	}
-	return s.byName[otherTeams]
-}
+func (s *teams) Terms(team string) *v1.Team { return s.byName.Entry(team) }
 
 // teamOf returns an owner's team. A submitter that the policy does not name is a team by itself.
 func (s *teams) teamOf(owner string) string {

@@ -15,10 +15,13 @@ import (
 type Constraint struct {
 	session.Needs
 	Refusers *Refusers // Optional. They may change between the Placer's calls.
+	Filter   *Filter   // Optional.
 }
 
 // Allows reports whether a task can use a node.
-func (c Constraint) Allows(n *session.Node) bool { return n.Meets(c.Needs) && !c.Refusers.Has(n) }
+func (c Constraint) Allows(n *session.Node) bool {
+	return n.Meets(c.Needs) && !c.Refusers.Has(n) && c.Filter.allows(n)
+}
 
 // Find returns a node that is allowed and has room for a request, or nil. Among many it may take several calls to find one.
 func (c Constraint) Find(

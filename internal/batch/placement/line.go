@@ -149,7 +149,7 @@ func (q *line) advance(l *lane) {
 	q.unseat(l)
 	if l.head = l.head.next; l.head != nil {
 		q.seat(l)
-	} else if q.busy--; len(q.lanes) > q.busy+maxIdleLanes || l.Refusers != nil {
+	} else if q.busy--; len(q.lanes) > q.busy+maxIdleLanes || l.Refusers != nil || l.Filter != nil {
 		delete(q.lanes, l.laneKey)
 	}
 	if root := q.behind.root; root != nil && len(q.order) < frontLanes {

@@ -39,6 +39,10 @@ type Outlook struct {
 	// SmallPages is the most that one container could now hold there, alone, in memory that can't turn huge. One that needs more
 	// would be killed. It is zero if the node does not say.
 	SmallPages Bytes
+	// HugePages is the same for a container whose memory turns huge, as [PageRoom.Huge] says.
+	HugePages Bytes
+	// Room is what is left of those two, beside the containers that are there.
+	Room PageRoom
 }
 
 // Grant is what a batch scheduler may use on one node.

@@ -2,12 +2,21 @@ package grant
 
 import "time"
 
-// Sharing is a pool's terms for its nodes' CPU. The zero value lends no more than is idle, and kills any container that can't
+// Sharing is a pool's terms for its nodes. The zero value lends no more than is idle, and kills any container that can't
 // have a third of its request over a minute. Memory is never overcommitted.
 type Sharing struct {
 	// Patience is how long a container may be held under a third of its request, while services use over two thirds of its
 	// node. It is then killed, to run elsewhere. With any patience, CPU is overcommitted until the idle cores are full.
 	Patience time.Duration
+	// Surge is the worst that the pool expects of its services. The zero value is ready for any.
+	Surge Surge `json:",omitzero"`
+}
+
+// Surge is how far and how fast services take their requests back. They have their memory in time in any surge,
+// but only in one up to this are they sure to have caught up with their requests too.
+type Surge struct {
+	CPUPercent int64 // Of the node.
+	Growth     Bytes // A second, for each core of the node.
 }
 
 // The bounds of a pool's or a task's patience. A container's share is measured over a minute, so less would mean little.

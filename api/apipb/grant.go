@@ -22,6 +22,7 @@ func ResourcesFrom(m *pb.Resources) grant.Resources {
 func OutlookTo(o grant.Outlook) *pb.Outlook {
 	return &pb.Outlook{
 		Minute: ResourcesTo(o.Minute), TenMinutes: ResourcesTo(o.TenMinutes), Hour: ResourcesTo(o.Hour), SmallPagesBytes: int64(o.SmallPages),
+		HugePagesBytes: int64(o.HugePages), SmallRoomBytes: int64(o.Room.Small), HugeRoomBytes: int64(o.Room.Huge),
 	}
 }
 
@@ -29,7 +30,8 @@ func OutlookTo(o grant.Outlook) *pb.Outlook {
 func OutlookFrom(m *pb.Outlook) grant.Outlook {
 	return grant.Outlook{
 		Minute: ResourcesFrom(m.GetMinute()), TenMinutes: ResourcesFrom(m.GetTenMinutes()), Hour: ResourcesFrom(m.GetHour()),
-		SmallPages: grant.Bytes(m.GetSmallPagesBytes()),
+		SmallPages: grant.Bytes(m.GetSmallPagesBytes()), HugePages: grant.Bytes(m.GetHugePagesBytes()),
+		Room: grant.PageRoom{Small: grant.Bytes(m.GetSmallRoomBytes()), Huge: grant.Bytes(m.GetHugeRoomBytes())},
 	}
 }
 

@@ -60,16 +60,16 @@ func (d *Document) checkPools(f field) []*Pool {
 
 // checkSharing overcommits unless the pool says otherwise. No container waits under no_squeeze, so that says so too.
 func checkSharing(f field, d *PoolDoc) grant.Sharing {
-	overcommit := !d.NoSqueeze
+	overcommit, surge := !d.NoSqueeze, checkSurge(f.key("worst_surge"), d.WorstSurge)
 	if d.Overcommit != nil {
 		overcommit = *d.Overcommit
 	}
 	if !overcommit {
 		f.key("patience").check(d.Patience == "", "can't go with overcommit: false or no_squeeze")
-		return grant.Sharing{}
+		return grant.Sharing{Surge: surge}
 	}
 	f.key("overcommit").check(!d.NoSqueeze, "can't go with no_squeeze, under which no container waits")
-	return grant.Sharing{Patience: f.key("patience").duration(d.Patience, grant.DefaultPatience, grant.MinPatience, grant.MaxPatience)}
+	return grant.Sharing{Surge: surge, Patience: f.key("patience").duration(d.Patience, grant.DefaultPatience, grant.MinPatience, grant.MaxPatience)}
 }
 
 func checkPool(f field, d *PoolDoc, stopAll bool) *Pool {

@@ -38,6 +38,7 @@ type PoolDoc struct {
 	Grace        string            `yaml:"grace,omitempty"`
 	Overcommit   *bool             `yaml:"overcommit,omitempty"`
 	Patience     string            `yaml:"patience,omitempty"`
+	WorstSurge   *SurgeDoc         `yaml:"worst_surge,omitempty,flow"`
 	NoSqueeze    bool              `yaml:"no_squeeze,omitempty"`
 	Cordon       bool              `yaml:"cordon,omitempty"`
 	Stop         bool              `yaml:"stop,omitempty"`

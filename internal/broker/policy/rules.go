@@ -153,7 +153,7 @@ func (r *Rules) Outlook(n NodeRule, capacity grant.Resources, o grant.Outlook) g
 		Minute:     r.ahead[0].apply(capacity, o.Minute),
 		TenMinutes: r.ahead[1].apply(capacity, o.TenMinutes),
 		Hour:       r.ahead[2].apply(capacity, o.Hour),
-		SmallPages: o.SmallPages,
+		SmallPages: o.SmallPages, HugePages: o.HugePages, Room: o.Room,
 	}
 }
 

@@ -97,7 +97,11 @@ func reportFrom(m *linkv1.Report) (*link.Report, error) {
 	}
 	r := &link.Report{
 		Epoch: grant.Epoch(m.GetEpoch()), Sent: mono.Time(m.GetSent()), Beat: m.GetBeat(), Falls: m.GetFalls(), Whole: m.GetWhole(),
-		Usage: link.Usage{Bound: link.Bound(m.GetBound())}, Outlook: grant.Outlook{SmallPages: grant.Bytes(max(0, m.GetSmallPagesBytes()))},
+		Usage: link.Usage{Bound: link.Bound(m.GetBound())},
+		Outlook: grant.Outlook{
+			SmallPages: grant.Bytes(max(0, m.GetSmallPagesBytes())), HugePages: grant.Bytes(max(0, m.GetHugePagesBytes())),
+			Room: grant.PageRoom{Small: grant.Bytes(max(0, m.GetSmallRoomBytes())), Huge: grant.Bytes(max(0, m.GetHugeRoomBytes()))},
+		},
 		Lease: grant.Lease{Hold: time.Duration(m.GetHoldNanos()), Expiry: time.Duration(m.GetExpiryNanos())},
 	}
 	if p := m.GetPressure(); p > 0 { // NaN reads as none.
@@ -143,7 +147,10 @@ func orderFrom(m *linkv1.Order) (*link.Order, error) {
 			Version: versionFrom(m.GetVersion()), Falls: m.GetFalls(), Target: apipb.ResourcesFrom(m.GetTarget()),
 			Renews: mono.Time(m.GetRenews()), Lease: grant.Lease{Hold: time.Duration(m.GetHoldNanos()), Expiry: time.Duration(m.GetExpiryNanos())},
 			Fit: m.GetFitTo() != nil, FitTo: apipb.ResourcesFrom(m.GetFitTo()), FitWithin: time.Duration(m.GetFitWithinNanos()),
-			NoSqueeze: m.GetNoSqueeze(), Sharing: grant.Sharing{Patience: time.Duration(m.GetPatienceNanos())},
+			NoSqueeze: m.GetNoSqueeze(), Sharing: grant.Sharing{
+				Patience: time.Duration(m.GetPatienceNanos()),
+				Surge:    grant.Surge{CPUPercent: m.GetSurgeCpuPercent(), Growth: grant.Bytes(m.GetSurgeGrowthBytes())},
+			},
 		},
 		Starts: apipb.Each(m.GetStarts(), func(s *linkv1.Start) link.Start {
 			return link.Start{ID: id(s.GetId()), Version: versionFrom(s.GetVersion()), Spec: apipb.SpecFrom(s.GetSpec())}

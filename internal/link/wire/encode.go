@@ -97,6 +97,7 @@ func reportTo(r *link.Report) *linkv1.Report {
 	return &linkv1.Report{
 		Epoch: uint64(r.Epoch), Sent: int64(r.Sent), Beat: r.Beat, Falls: r.Falls, Amounts: packed,
 		Pressure: r.Usage.Pressure, Bound: uint32(r.Usage.Bound), Whole: r.Whole, SmallPagesBytes: int64(r.Outlook.SmallPages),
+		HugePagesBytes: int64(r.Outlook.HugePages), SmallRoomBytes: int64(r.Outlook.Room.Small), HugeRoomBytes: int64(r.Outlook.Room.Huge),
 		HoldNanos: int64(r.Lease.Hold), ExpiryNanos: int64(r.Lease.Expiry),
 		Held: apipb.Each(r.Held, func(h link.Held) *linkv1.Held {
 			return &linkv1.Held{Id: string(h.ID), Request: apipb.ResourcesTo(h.Request)}
@@ -117,6 +118,7 @@ func orderTo(o *link.Order) *linkv1.Order {
 	m := &linkv1.Order{
 		Version: versionTo(t.Version), Falls: t.Falls, Target: apipb.ResourcesTo(t.Target), Renews: int64(t.Renews),
 		HoldNanos: int64(t.Lease.Hold), ExpiryNanos: int64(t.Lease.Expiry), NoSqueeze: t.NoSqueeze, PatienceNanos: int64(t.Sharing.Patience),
+		SurgeCpuPercent: t.Sharing.Surge.CPUPercent, SurgeGrowthBytes: int64(t.Sharing.Surge.Growth),
 		Starts: apipb.Each(o.Starts, func(s link.Start) *linkv1.Start {
 			return &linkv1.Start{Id: string(s.ID), Version: versionTo(s.Version), Spec: apipb.SpecTo(s.Spec)}
 		}),

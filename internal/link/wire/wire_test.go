@@ -37,7 +37,7 @@ func samples() []Message {
 		{Order: &link.Order{
 			Terms: link.Terms{
 				Version: version, Falls: 2, Target: size(3), Renews: 99, Lease: grant.DefaultLease,
-				Fit: true, FitWithin: time.Minute, NoSqueeze: true, Sharing: grant.Sharing{Patience: time.Hour},
+				Fit: true, FitWithin: time.Minute, NoSqueeze: true, Sharing: grant.Sharing{Patience: time.Hour, Surge: grant.Surge{CPUPercent: 90, Growth: grant.GiB}},
 			},
 			Starts: []link.Start{{ID: "d", Version: version, Spec: &container.Spec{Command: []string{"true"}, Request: size(1)}}},
 			Stops:  []container.ID{"a"}, Settled: []container.ID{"c"}, Stamp: stamp, Adrift: true,

@@ -182,6 +182,8 @@ type Watch struct {
 	// over must have ended all of them by then, unless the lease is renewed.
 	GoneBy  mono.Time
 	Sharing grant.Sharing
+	// SurgedAt is when the services last surged harder than was expected of them, or zero.
+	SurgedAt mono.Time
 }
 
 // HoldEnd is when batch must be gone if the agent stays silent.

@@ -21,6 +21,7 @@ func TestAWatchReadsBackAndKeepsItsFirstPartAsVersion1HasIt(t *testing.T) {
 	a, _ := old.decode()
 	a.Used, a.WakeAt, a.Unseen = 3*grant.GiB, 4*grant.GiB, grant.GiB
 	a.GoneBy, a.Sharing.Patience = 18e9, time.Hour
+	a.Sharing.Surge, a.SurgedAt = grant.Surge{CPUPercent: 90, Growth: grant.GiB}, 5e9
 	b := a.encode()
 	for release, words := range map[string]int{"0.2.0": alarmWords, "0.3.0": goneByWords} {
 		if sample, _ := os.ReadFile("testdata/" + release + "/watch"); string(sample) != string(b[:words*wordSize]) {

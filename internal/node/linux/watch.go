@@ -22,14 +22,14 @@ type armed struct {
 }
 
 // On file, an armed is little-endian words: the version, its fields, and a checksum that shows up a torn read. The
-// alarm's fields follow, with a checksum of it all. Then come GoneBy and Sharing, each in the same way, so
+// alarm's fields follow, with a checksum of it all. Then come GoneBy and the rest, each in the same way, so
 // that an agent and a keeper of different releases read what both know.
 const (
 	watchVersion = 1
 	firstWords   = 12
 	alarmWords   = firstWords + 4
 	goneByWords  = alarmWords + 2
-	watchWords   = goneByWords + 2
+	watchWords   = goneByWords + 5
 	wordSize     = 8
 )
 
@@ -45,7 +45,7 @@ func (a armed) encode() (b watchBytes) {
 		int64(a.Floor.Memory), countsActiveCache, int64(a.Floor.Disk), a.Floor.Files, a.Floor.PIDs,
 		0, int64(a.Used), int64(a.WakeAt), int64(a.Unseen),
 		0, int64(a.GoneBy),
-		0, int64(a.Sharing.Patience),
+		0, int64(a.Sharing.Patience), a.Sharing.Surge.CPUPercent, int64(a.Sharing.Surge.Growth), int64(a.SurgedAt),
 	} {
 		binary.LittleEndian.PutUint64(b[i*wordSize:], uint64(word))
 	}
@@ -71,6 +71,8 @@ func (b *watchBytes) decode() (armed, bool) {
 	}
 	if word(watchWords-1) == b.checksum(watchWords-1) {
 		a.Sharing.Patience = time.Duration(word(goneByWords))
+		a.Sharing.Surge = grant.Surge{CPUPercent: word(goneByWords + 1), Growth: grant.Bytes(word(goneByWords + 2))}
+		a.SurgedAt = mono.Time(word(goneByWords + 3))
 	}
 	if word(goneByWords-1) == b.checksum(goneByWords-1) {
 		a.GoneBy = mono.Time(word(alarmWords))

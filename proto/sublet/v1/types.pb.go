@@ -633,8 +633,13 @@ type Outlook struct {
 	Hour       *Resources             `protobuf:"bytes,3,opt,name=hour,proto3" json:"hour,omitempty"`
 	// The most that one container could now hold there, alone, in memory that can't turn huge. Zero if the node does not say.
 	SmallPagesBytes int64 `protobuf:"varint,4,opt,name=small_pages_bytes,json=smallPagesBytes,proto3" json:"small_pages_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The same for a container of which 97% turns huge, as with most programs.
+	HugePagesBytes int64 `protobuf:"varint,5,opt,name=huge_pages_bytes,json=hugePagesBytes,proto3" json:"huge_pages_bytes,omitempty"`
+	// What is left of those two, beside the containers that are there. Zero only if the node does not say.
+	SmallRoomBytes int64 `protobuf:"varint,6,opt,name=small_room_bytes,json=smallRoomBytes,proto3" json:"small_room_bytes,omitempty"`
+	HugeRoomBytes  int64 `protobuf:"varint,7,opt,name=huge_room_bytes,json=hugeRoomBytes,proto3" json:"huge_room_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Outlook) Reset() {
@@ -691,6 +696,27 @@ func (x *Outlook) GetHour() *Resources {
 func (x *Outlook) GetSmallPagesBytes() int64 {
 	if x != nil {
 		return x.SmallPagesBytes
+	}
+	return 0
+}
+
+func (x *Outlook) GetHugePagesBytes() int64 {
+	if x != nil {
+		return x.HugePagesBytes
+	}
+	return 0
+}
+
+func (x *Outlook) GetSmallRoomBytes() int64 {
+	if x != nil {
+		return x.SmallRoomBytes
+	}
+	return 0
+}
+
+func (x *Outlook) GetHugeRoomBytes() int64 {
+	if x != nil {
+		return x.HugeRoomBytes
 	}
 	return 0
 }
@@ -1533,13 +1559,16 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x05level\x18\r \x01(\rR\x05level\x12\x1d\n" +
 	"\n" +
 	"takes_pods\x18\x1e \x01(\bR\ttakesPods\x12\x1b\n" +
-	"\tonly_pods\x18\x1f \x01(\bR\bonlyPods\"\xc4\x01\n" +
+	"\tonly_pods\x18\x1f \x01(\bR\bonlyPods\"\xc0\x02\n" +
 	"\aOutlook\x12,\n" +
 	"\x06minute\x18\x01 \x01(\v2\x14.sublet.v1.ResourcesR\x06minute\x125\n" +
 	"\vten_minutes\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\n" +
 	"tenMinutes\x12(\n" +
 	"\x04hour\x18\x03 \x01(\v2\x14.sublet.v1.ResourcesR\x04hour\x12*\n" +
-	"\x11small_pages_bytes\x18\x04 \x01(\x03R\x0fsmallPagesBytes\"\xb1\x01\n" +
+	"\x11small_pages_bytes\x18\x04 \x01(\x03R\x0fsmallPagesBytes\x12(\n" +
+	"\x10huge_pages_bytes\x18\x05 \x01(\x03R\x0ehugePagesBytes\x12(\n" +
+	"\x10small_room_bytes\x18\x06 \x01(\x03R\x0esmallRoomBytes\x12&\n" +
+	"\x0fhuge_room_bytes\x18\a \x01(\x03R\rhugeRoomBytes\"\xb1\x01\n" +
 	"\x04Team\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x16\n" +

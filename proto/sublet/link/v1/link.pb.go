@@ -938,6 +938,9 @@ type Report struct {
 	ExpiryNanos int64     `protobuf:"varint,13,opt,name=expiry_nanos,json=expiryNanos,proto3" json:"expiry_nanos,omitempty"`
 	// As in sublet.v1.Outlook.
 	SmallPagesBytes int64 `protobuf:"varint,14,opt,name=small_pages_bytes,json=smallPagesBytes,proto3" json:"small_pages_bytes,omitempty"`
+	HugePagesBytes  int64 `protobuf:"varint,30,opt,name=huge_pages_bytes,json=hugePagesBytes,proto3" json:"huge_pages_bytes,omitempty"`
+	SmallRoomBytes  int64 `protobuf:"varint,31,opt,name=small_room_bytes,json=smallRoomBytes,proto3" json:"small_room_bytes,omitempty"`
+	HugeRoomBytes   int64 `protobuf:"varint,32,opt,name=huge_room_bytes,json=hugeRoomBytes,proto3" json:"huge_room_bytes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1066,6 +1069,27 @@ func (x *Report) GetExpiryNanos() int64 {
 func (x *Report) GetSmallPagesBytes() int64 {
 	if x != nil {
 		return x.SmallPagesBytes
+	}
+	return 0
+}
+
+func (x *Report) GetHugePagesBytes() int64 {
+	if x != nil {
+		return x.HugePagesBytes
+	}
+	return 0
+}
+
+func (x *Report) GetSmallRoomBytes() int64 {
+	if x != nil {
+		return x.SmallRoomBytes
+	}
+	return 0
+}
+
+func (x *Report) GetHugeRoomBytes() int64 {
+	if x != nil {
+		return x.HugeRoomBytes
 	}
 	return 0
 }
@@ -1308,8 +1332,11 @@ type Order struct {
 	Pending        bool          `protobuf:"varint,22,opt,name=pending,proto3" json:"pending,omitempty"`
 	// Zero in a pool that does not overcommit CPU.
 	PatienceNanos int64 `protobuf:"varint,40,opt,name=patience_nanos,json=patienceNanos,proto3" json:"patience_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The worst surge that the pool expects, or zeros.
+	SurgeCpuPercent  int64 `protobuf:"varint,45,opt,name=surge_cpu_percent,json=surgeCpuPercent,proto3" json:"surge_cpu_percent,omitempty"`
+	SurgeGrowthBytes int64 `protobuf:"varint,46,opt,name=surge_growth_bytes,json=surgeGrowthBytes,proto3" json:"surge_growth_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
@@ -1464,6 +1491,20 @@ func (x *Order) GetPending() bool {
 func (x *Order) GetPatienceNanos() int64 {
 	if x != nil {
 		return x.PatienceNanos
+	}
+	return 0
+}
+
+func (x *Order) GetSurgeCpuPercent() int64 {
+	if x != nil {
+		return x.SurgeCpuPercent
+	}
+	return 0
+}
+
+func (x *Order) GetSurgeGrowthBytes() int64 {
+	if x != nil {
+		return x.SurgeGrowthBytes
 	}
 	return 0
 }
@@ -1989,7 +2030,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\aRevoked\x12\x18\n" +
 	"\aserials\x18\x01 \x01(\tR\aserials\"\x16\n" +
 	"\x04Move\x12\x0e\n" +
-	"\x02to\x18\x01 \x01(\tR\x02to\"\xb3\x03\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\"\xaf\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x12\n" +
@@ -2006,7 +2047,10 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"hold_nanos\x18\f \x01(\x03R\tholdNanos\x12!\n" +
 	"\fexpiry_nanos\x18\r \x01(\x03R\vexpiryNanos\x12*\n" +
-	"\x11small_pages_bytes\x18\x0e \x01(\x03R\x0fsmallPagesBytes\"F\n" +
+	"\x11small_pages_bytes\x18\x0e \x01(\x03R\x0fsmallPagesBytes\x12(\n" +
+	"\x10huge_pages_bytes\x18\x1e \x01(\x03R\x0ehugePagesBytes\x12(\n" +
+	"\x10small_room_bytes\x18\x1f \x01(\x03R\x0esmallRoomBytes\x12&\n" +
+	"\x0fhuge_room_bytes\x18  \x01(\x03R\rhugeRoomBytes\"F\n" +
 	"\x04Held\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\arequest\"F\n" +
@@ -2019,7 +2063,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\aVersion\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\"\xf4\x04\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\"\xce\x05\n" +
 	"\x05Order\x121\n" +
 	"\aversion\x18\x01 \x01(\v2\x17.sublet.link.v1.VersionR\aversion\x12\x14\n" +
 	"\x05falls\x18\x02 \x01(\x04R\x05falls\x12,\n" +
@@ -2041,7 +2085,9 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\abrokers\x18\x14 \x03(\tR\abrokers\x12%\n" +
 	"\x03due\x18\x15 \x03(\v2\x13.sublet.link.v1.DueR\x03due\x12\x18\n" +
 	"\apending\x18\x16 \x01(\bR\apending\x12%\n" +
-	"\x0epatience_nanos\x18( \x01(\x03R\rpatienceNanos\"c\n" +
+	"\x0epatience_nanos\x18( \x01(\x03R\rpatienceNanos\x12*\n" +
+	"\x11surge_cpu_percent\x18- \x01(\x03R\x0fsurgeCpuPercent\x12,\n" +
+	"\x12surge_growth_bytes\x18. \x01(\x03R\x10surgeGrowthBytes\"c\n" +
 	"\x03Due\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fwithin_nanos\x18\x02 \x01(\x03R\vwithinNanos\x12)\n" +

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/ops/explain"
 	"sublet.example/sublet/internal/ops/operator"
 	"sublet.example/sublet/internal/ops/terminal"
@@ -84,6 +85,14 @@ func (c *explainContainerCmd) Run(ctx context.Context) error {
 		case c.JSON:
 			return terminal.JSON(os.Stdout, reply.GetContainer())
 		}
-		return terminal.Container(os.Stdout, apipb.RecordFrom(reply.GetContainer()))
+		record := apipb.RecordFrom(reply.GetContainer())
+		if err := terminal.Container(os.Stdout, record); err != nil || record.State != container.Running {
+			return err
+		}
+		// A node with no link has nothing to add.
+		if node, err := operator.Read(ctx, client, operator.Broker.GetNode, &pb.GetNodeRequest{Name: record.Node}); err == nil {
+			terminal.Line(os.Stdout, "On its node: %s", explain.NodeOf(node.GetNode()).Now())
+		}
+		return nil
 	})
 }

@@ -55,5 +55,8 @@ func (c *explainTaskCmd) Run(ctx context.Context) error {
 	if task.Last != "" {
 		terminal.Line(os.Stdout, "Its last container is %s. Before that: kills %d, retries %d.", task.Last, task.Kills, task.Retries)
 	}
+	if task.State == queue.Running {
+		terminal.Line(os.Stdout, "If it is slow, 'sublet explain container %s' says whether its node's batch waits for CPU.", task.Last)
+	}
 	return nil
 }

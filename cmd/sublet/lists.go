@@ -52,7 +52,7 @@ type nodesCmd struct {
 	Bound     string            `env:"-" placeholder:"LIMIT" help:"Only nodes held down by this limit, such as latency, blind or cap."`
 	Cordoned  bool              `env:"-" help:"Only nodes with a cordon or a drain of their own."`
 	Shrinking bool              `env:"-" help:"Only nodes that are giving capacity back: they hold more work than their grant's target."`
-	Sort      string            `env:"-" default:"name" enum:"name,cpu,memory,granted,allocated,containers,pressure" placeholder:"FIGURE" help:"Sort by one of ${enum}. Figures come highest first."`
+	Sort      string            `env:"-" default:"name" enum:"name,cpu,memory,granted,allocated,containers,waiting,pressure" placeholder:"FIGURE" help:"Sort by one of ${enum}. Figures come highest first."`
 	Ascending bool              `env:"-" help:"With --sort, put the lowest first."`
 	Missing   bool              `env:"-" help:"List the nodes that have no link and had one within the last day, in place of the linked ones."`
 }

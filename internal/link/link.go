@@ -153,6 +153,7 @@ type Usage struct {
 	Limit     grant.Resources // What batch may use this instant.
 	Pressure  float32         // The share of time in which a service waited for a CPU.
 	Bound     Bound
+	Waiting   uint32 // Containers that have had under a third of their CPU over the last minute.
 }
 
 // Bound names what holds a node's offer down.

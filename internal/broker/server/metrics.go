@@ -117,6 +117,7 @@ func (w scrape) counts(c broker.Counts) {
 
 func (w scrape) pool(p broker.PoolView) {
 	w.gauge("pool_nodes", "This broker's nodes in the pool.", float64(p.Nodes))
+	w.gauge("pool_waiting_containers", "Containers on this broker's nodes that wait for CPU.", float64(p.Waiting))
 	w.gauge("pool_watchers", "Readers of this broker's feed of the pool.", float64(p.Watchers))
 	w.gauge("pool_scheduler_alive", "1 while the pool's scheduler is alive, and grants are renewed.", truth(p.Alive))
 	w.gauge("pool_halted", "1 while the early warning halts growth.", truth(p.Halted))

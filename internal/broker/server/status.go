@@ -176,7 +176,7 @@ func totalsTo(t broker.Totals) *pb.Totals {
 	return &pb.Totals{
 		Nodes: uint32(t.Nodes), Capacity: to(t.Capacity), Services: to(t.Services), Requested: to(t.Requested), Batch: to(t.Batch),
 		Offer: to(t.Offer), Target: to(t.Target), Amount: to(t.Amount), Allocated: to(t.Allocated),
-		NodesByPressure: addCounts(nil, t.ByPressure[:]), NodesByBound: byBound,
+		NodesByPressure: addCounts(nil, t.ByPressure[:]), NodesByBound: byBound, Waiting: uint32(t.Waiting),
 	}
 }
 
@@ -201,6 +201,7 @@ func parts(t *pb.Totals) map[string]*pb.Resources {
 
 func addTotals(sum, t *pb.Totals) {
 	sum.Nodes += t.GetNodes()
+	sum.Waiting += t.GetWaiting()
 	sum.NodesByPressure = addCounts(sum.GetNodesByPressure(), t.GetNodesByPressure())
 	if sum.NodesByBound == nil {
 		sum.NodesByBound = map[string]uint32{}

@@ -29,7 +29,7 @@ func samples() []Message {
 		{Welcome: &link.Welcome{Cluster: 7, Epoch: 8, Pool: "p", Rejected: "no", Brokers: []string{"a:1"}, Stamp: stamp, Broker: 4}},
 		{Report: &link.Report{
 			Epoch: 8, Sent: 99, Beat: true, Offer: size(1), Falls: 2, Outlook: grant.Outlook{Minute: size(2), TenMinutes: size(3), Hour: size(4)},
-			Usage: link.Usage{Services: size(5), Requested: size(6), Batch: size(7), Reserve: size(8), Limit: size(9), Pressure: 0.5, Bound: link.BoundLatency},
+			Usage: link.Usage{Services: size(5), Requested: size(6), Batch: size(7), Reserve: size(8), Limit: size(9), Pressure: 0.5, Waiting: 3, Bound: link.BoundLatency},
 			Whole: true, Lease: grant.DefaultLease, Held: []link.Held{{ID: "a", Request: size(1)}},
 			Answers: []link.Answer{{ID: "a"}, {ID: "b", Refusal: container.NoRoom}},
 			Ends:    []link.Ended{{ID: "c", End: container.End{Reason: container.ReclaimedMemory, ExitCode: 137, Detail: "why"}}},

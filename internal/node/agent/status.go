@@ -43,6 +43,12 @@ func (c *Core) Status(now mono.Time) Status {
 func (c *Core) usage() link.Usage {
 	u := c.decision.Usage
 	u.Bound, _ = c.shut()
+	containers := c.host.Containers()
+	for i := range containers {
+		if containers[i].Waiting() {
+			u.Waiting++
+		}
+	}
 	return u
 }
 

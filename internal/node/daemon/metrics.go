@@ -26,6 +26,7 @@ var (
 	probeDesc    = describe("probe_ratio", "The worst of the services' probed p99s, as a share of its target. 0 with no probe.")
 	servicesDesc = describe("services", "Replicas of services that were found.")
 	runningDesc  = describe("containers", "Containers whose processes are not yet gone.")
+	waitingDesc  = describe("waiting_containers", "Containers that have had under a third of their CPU over the last minute.")
 	startedDesc  = describe("containers_started_total", "Containers that this agent admitted.")
 	endedDesc    = describe("containers_ended_total", "Containers that this agent saw end.", "reason")
 	repairsDesc  = describe("limit_repairs_total", "Limits that were found changed by another program, and put back.")
@@ -67,6 +68,7 @@ func (w *witness) Collect(out chan<- prometheus.Metric) {
 	gauge(probeDesc, worst)
 	gauge(servicesDesc, float64(len(s.Services)))
 	gauge(runningDesc, float64(len(s.Containers)))
+	gauge(waitingDesc, float64(s.Usage.Waiting))
 	counter(repairsDesc, s.Repairs)
 	counter(keepersDesc, w.KeepersStarted())
 

@@ -122,7 +122,7 @@ func (w *witness) status() *status.Status {
 		if c.Phase != host.Gone {
 			s.Containers = append(s.Containers, status.Running{
 				ID: c.ID, Request: c.Request, Age: mono.Now().Sub(c.Started), CPU: c.CPU, Memory: c.Memory, Leaving: c.Phase != host.Live,
-				Huge: c.Huge, Paused: c.Paused, WhySmall: w.WhySmall(c.ID),
+				Huge: c.Huge, Paused: c.Paused, Waiting: c.Waiting(), WhySmall: w.WhySmall(c.ID),
 			})
 		}
 	}

@@ -62,6 +62,7 @@ type Running struct {
 	Huge     grant.Bytes // The part of Memory that is cheap to take back.
 	Leaving  bool
 	Paused   bool   // It may hold no more small pages.
+	Waiting  bool   // For CPU.
 	WhySmall string // Why the rest can't be made huge.
 }
 
@@ -72,6 +73,8 @@ func (c *Running) note() string {
 		return "leaving"
 	case c.Paused:
 		notes = append(notes, "paused until more of its memory is huge")
+	case c.Waiting:
+		notes = append(notes, "waiting for CPU")
 	}
 	if c.WhySmall != "" {
 		notes = append(notes, "pages stay small: "+c.WhySmall)
@@ -141,7 +144,7 @@ func (s *Status) explained() explain.Node {
 	n := explain.Node{
 		Name: s.Node, Standing: "This is the account of the node's own agent. " + s.standing(), Capacity: s.Capacity,
 		Reserve: s.Usage.Reserve, Offer: s.Offer, Target: s.Target, Allocated: s.Allocated, Limit: s.Usage.Limit,
-		Batch: s.Usage.Batch, Containers: len(s.Containers), OfferBound: s.Usage.Bound.String(),
+		Batch: s.Usage.Batch, Containers: len(s.Containers), Waiting: int(s.Usage.Waiting), OfferBound: s.Usage.Bound.String(),
 	}
 	for _, v := range s.Services {
 		note := fmt.Sprintf("requests %v; waits for a CPU %.0f%% of the time", v.Request, 100*v.Pressure)

@@ -86,7 +86,7 @@ func tiles(pool string, totals *pb.Totals, containers uint32, past timeline) []t
 		{"Services use", explain.Cores(now.Services.CPU), "cores", "and " + explain.Memory(now.Services.Memory), "services", ""},
 		{"Lent", explain.Cores(now.Batch.CPU + now.Unused.CPU), "cores", "and " + explain.Memory(now.Batch.Memory+now.Unused.Memory), "batch", ""},
 		{"Left idle", explain.Cores(now.Idle.CPU), "cores", "and " + explain.Memory(now.Idle.Memory), "idle", ""},
-		{"Containers", explain.Count(containers), "", "using " + explain.Both(now.Batch), "", link("containers", "pool", pool)},
+		{"Containers", explain.Count(containers), "", "using " + explain.Both(now.Batch) + "; " + explain.Count(totals.GetWaiting()) + " waiting for CPU", "", link("containers", "pool", pool)},
 		{"Killed in the last " + past.counted(), explain.Count(kills), "", explain.Count(ends[container.Exited]) + " exited by themselves", "", link("containers", "show", "killed", "pool", pool)},
 	}
 	if totals.GetNodes() == 0 { // Only a linked node says what it uses.

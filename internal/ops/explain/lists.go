@@ -22,6 +22,7 @@ var nodeFigures = map[string]func(*pb.Node) float64{
 	"granted":    func(n *pb.Node) float64 { return float64(n.GetGrant().GetTarget().GetCpuMillis()) },
 	"allocated":  func(n *pb.Node) float64 { return float64(n.GetGrant().GetAllocated().GetCpuMillis()) },
 	"containers": func(n *pb.Node) float64 { return float64(n.GetContainers()) },
+	"waiting":    func(n *pb.Node) float64 { return float64(n.GetWaiting()) },
 	"pressure":   func(n *pb.Node) float64 { return float64(n.GetPressure()) },
 }
 

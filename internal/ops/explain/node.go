@@ -29,6 +29,7 @@ type Node struct {
 	Batch     grant.Resources
 
 	Containers int
+	Waiting    int    // Those that wait for CPU.
 	OfferBound string // The name of a link.Bound.
 	// TargetBound is the name of a policy.Bound, or one of those below.
 	TargetBound string
@@ -96,7 +97,7 @@ func NodeOf(m *pb.Node) Node {
 		Name: m.GetName(), Capacity: from(m.GetCapacity()), Uses: []Step{{Name: "services", Amount: from(m.GetServices()), Note: services}},
 		Reserve: from(m.GetReserve()), Offer: from(m.GetOffer()), Limit: from(m.GetLimit()), Batch: from(m.GetBatch()),
 		Target: from(m.GetGrant().GetTarget()), Allocated: from(m.GetGrant().GetAllocated()), Containers: int(m.GetContainers()),
-		OfferBound: m.GetOfferBound(), TargetBound: m.GetPolicyBound(),
+		Waiting: int(m.GetWaiting()), OfferBound: m.GetOfferBound(), TargetBound: m.GetPolicyBound(),
 	}
 	renewal := "this link has not renewed its grant"
 	if m.GetLastRenewal() != nil {
@@ -183,5 +184,9 @@ func (n Node) Steps() []Step {
 
 // Now says what batch does this instant.
 func (n Node) Now() string {
-	return fmt.Sprintf("This instant batch may use %s, and uses %s.", Both(n.Limit), Both(n.Batch))
+	now := fmt.Sprintf("This instant batch may use %s, and uses %s.", Both(n.Limit), Both(n.Batch))
+	if n.Waiting > 0 {
+		now += fmt.Sprintf(" Waiting for CPU: %d of %s. Each stays until the services need less, or its patience is over.", n.Waiting, Plural(n.Containers, "container"))
+	}
+	return now
 }

@@ -89,10 +89,10 @@ func memberTable(members []*pb.MemberStatus) *Table {
 
 // Nodes prints a row for each node.
 func Nodes(w io.Writer, nodes []*pb.Node) error {
-	t := NewTable("NODE", "POOL", "CAPACITY", "SERVICES", "GRANTED", "ALLOCATED", "CONTAINERS", "PRESSURE", "BOUND")
+	t := NewTable("NODE", "POOL", "CAPACITY", "SERVICES", "GRANTED", "ALLOCATED", "CONTAINERS", "WAITING", "PRESSURE", "BOUND")
 	for _, n := range nodes {
 		t.Row(n.GetName(), n.GetPool(), pair(n.GetCapacity()), pair(n.GetServices()), pair(n.GetGrant().GetTarget()),
-			pair(n.GetGrant().GetAllocated()), n.GetContainers(), explain.Percent(n.GetPressure(), 1), explain.NodeOf(n).Bound())
+			pair(n.GetGrant().GetAllocated()), n.GetContainers(), n.GetWaiting(), explain.Percent(n.GetPressure(), 1), explain.NodeOf(n).Bound())
 	}
 	return t.Print(w)
 }

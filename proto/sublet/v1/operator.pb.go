@@ -760,6 +760,7 @@ type Totals struct {
 	NodesByPressure []uint32 `protobuf:"varint,10,rep,packed,name=nodes_by_pressure,json=nodesByPressure,proto3" json:"nodes_by_pressure,omitempty"`
 	// How many nodes have each offer_bound. Beside those, "certificate" counts the nodes whose certificates lack their pools.
 	NodesByBound  map[string]uint32 `protobuf:"bytes,11,rep,name=nodes_by_bound,json=nodesByBound,proto3" json:"nodes_by_bound,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Waiting       uint32            `protobuf:"varint,12,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -871,6 +872,13 @@ func (x *Totals) GetNodesByBound() map[string]uint32 {
 	return nil
 }
 
+func (x *Totals) GetWaiting() uint32 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
 // One linked node.
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -904,6 +912,8 @@ type Node struct {
 	// The share of time in which a service waited for a CPU, from 0 to 1.
 	Pressure   float32 `protobuf:"fixed32,16,opt,name=pressure,proto3" json:"pressure,omitempty"`
 	Containers uint32  `protobuf:"varint,17,opt,name=containers,proto3" json:"containers,omitempty"`
+	// Those of them that wait for CPU: they have had under a third of it over the last minute.
+	Waiting uint32 `protobuf:"varint,23,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// By a rule for this node. A pool's cordon shows in policy_bound.
 	Cordoned     bool                   `protobuf:"varint,18,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	CordonReason string                 `protobuf:"bytes,19,opt,name=cordon_reason,json=cordonReason,proto3" json:"cordon_reason,omitempty"`
@@ -1065,6 +1075,13 @@ func (x *Node) GetContainers() uint32 {
 	return 0
 }
 
+func (x *Node) GetWaiting() uint32 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
 func (x *Node) GetCordoned() bool {
 	if x != nil {
 		return x.Cordoned
@@ -1117,7 +1134,7 @@ type ListNodesRequest struct {
 	// Only nodes that are giving capacity back: they hold more work than their grant's target.
 	Shrinking bool `protobuf:"varint,9,opt,name=shrinking,proto3" json:"shrinking,omitempty"`
 	// In place of the order of names, highest first: "cpu" or "memory" (the services' share of the node), "granted" or
-	// "allocated" (cores), "containers" or "pressure". Each page ranks the fleet afresh, down to 10,000 nodes.
+	// "allocated" (cores), "containers", "waiting" or "pressure". Each page ranks the fleet afresh, down to 10,000 nodes.
 	OrderBy string `protobuf:"bytes,10,opt,name=order_by,json=orderBy,proto3" json:"order_by,omitempty"`
 	// With order_by, lowest first.
 	Ascending     bool `protobuf:"varint,11,opt,name=ascending,proto3" json:"ascending,omitempty"`
@@ -3007,7 +3024,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"backlogged\x1a7\n" +
 	"\tEndsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd6\x04\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf0\x04\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x120\n" +
 	"\bcapacity\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\bcapacity\x120\n" +
@@ -3020,10 +3037,11 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\tallocated\x18\t \x01(\v2\x14.sublet.v1.ResourcesR\tallocated\x12*\n" +
 	"\x11nodes_by_pressure\x18\n" +
 	" \x03(\rR\x0fnodesByPressure\x12I\n" +
-	"\x0enodes_by_bound\x18\v \x03(\v2#.sublet.v1.Totals.NodesByBoundEntryR\fnodesByBound\x1a?\n" +
+	"\x0enodes_by_bound\x18\v \x03(\v2#.sublet.v1.Totals.NodesByBoundEntryR\fnodesByBound\x12\x18\n" +
+	"\awaiting\x18\f \x01(\rR\awaiting\x1a?\n" +
 	"\x11NodesByBoundEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb6\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd0\a\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x16\n" +
@@ -3045,7 +3063,8 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\bpressure\x18\x10 \x01(\x02R\bpressure\x12\x1e\n" +
 	"\n" +
 	"containers\x18\x11 \x01(\rR\n" +
-	"containers\x12\x1a\n" +
+	"containers\x12\x18\n" +
+	"\awaiting\x18\x17 \x01(\rR\awaiting\x12\x1a\n" +
 	"\bcordoned\x18\x12 \x01(\bR\bcordoned\x12#\n" +
 	"\rcordon_reason\x18\x13 \x01(\tR\fcordonReason\x125\n" +
 	"\bdrain_by\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\adrainBy\x12:\n" +

@@ -941,8 +941,10 @@ type Report struct {
 	HugePagesBytes  int64 `protobuf:"varint,30,opt,name=huge_pages_bytes,json=hugePagesBytes,proto3" json:"huge_pages_bytes,omitempty"`
 	SmallRoomBytes  int64 `protobuf:"varint,31,opt,name=small_room_bytes,json=smallRoomBytes,proto3" json:"small_room_bytes,omitempty"`
 	HugeRoomBytes   int64 `protobuf:"varint,32,opt,name=huge_room_bytes,json=hugeRoomBytes,proto3" json:"huge_room_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in sublet.v1.Node.
+	Waiting       uint32 `protobuf:"varint,15,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1090,6 +1092,13 @@ func (x *Report) GetSmallRoomBytes() int64 {
 func (x *Report) GetHugeRoomBytes() int64 {
 	if x != nil {
 		return x.HugeRoomBytes
+	}
+	return 0
+}
+
+func (x *Report) GetWaiting() uint32 {
+	if x != nil {
+		return x.Waiting
 	}
 	return 0
 }
@@ -2030,7 +2039,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\aRevoked\x12\x18\n" +
 	"\aserials\x18\x01 \x01(\tR\aserials\"\x16\n" +
 	"\x04Move\x12\x0e\n" +
-	"\x02to\x18\x01 \x01(\tR\x02to\"\xaf\x04\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\"\xc9\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x12\n" +
@@ -2050,7 +2059,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x11small_pages_bytes\x18\x0e \x01(\x03R\x0fsmallPagesBytes\x12(\n" +
 	"\x10huge_pages_bytes\x18\x1e \x01(\x03R\x0ehugePagesBytes\x12(\n" +
 	"\x10small_room_bytes\x18\x1f \x01(\x03R\x0esmallRoomBytes\x12&\n" +
-	"\x0fhuge_room_bytes\x18  \x01(\x03R\rhugeRoomBytes\"F\n" +
+	"\x0fhuge_room_bytes\x18  \x01(\x03R\rhugeRoomBytes\x12\x18\n" +
+	"\awaiting\x18\x0f \x01(\rR\awaiting\"F\n" +
 	"\x04Held\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\arequest\"F\n" +

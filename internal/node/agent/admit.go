@@ -96,6 +96,8 @@ func (c *Core) admit(now mono.Time, s *link.Start, stops []container.ID) contain
 	}
 	if err := c.host.Start(s.ID, s.Spec); errors.Is(err, host.ErrNotAllowed) {
 		return container.NotAllowed
+	} else if errors.Is(err, host.ErrOverloaded) {
+		return container.Overloaded
 	} else if err != nil {
 		return container.GrantClosed
 	}

@@ -52,6 +52,8 @@ var (
 type Group struct {
 	V2   bool
 	Dirs map[Controller]string
+	// Nested says that the group's processes are in groups beneath it, as a pod's are. Processes, Threads and Drain then take those in.
+	Nested bool `json:",omitempty"`
 }
 
 // String returns the group's folder in the memory hierarchy.
@@ -219,7 +221,7 @@ func children(dir string) []string {
 }
 
 // Processes returns the processes that g itself holds, as the CPU controller sees them.
-func (g Group) Processes() ([]int, error) { return readIDs(filepath.Join(g.Dirs[CPU], "cgroup.procs")) }
+func (g Group) Processes() ([]int, error) { return g.listIDs("cgroup.procs", "cgroup.procs") }
 
 // Charged returns the processes that g itself holds, as the memory controller sees them.
 func (g Group) Charged() ([]int, error) {
@@ -245,7 +247,7 @@ func readIDs(path string) ([]int, error) {
 }
 
 // Threads lists the threads that share g's CPU.
-func (g Group) Threads() ([]int, error) { return readIDs(g.path(CPU, "tasks", "cgroup.threads")) }
+func (g Group) Threads() ([]int, error) { return g.listIDs("tasks", "cgroup.threads") }
 
 // Add moves a process, with all its threads, into g. On v2 the memory that it has stays charged where it was.
 // The kernel silently leaves a process that has begun to exit.

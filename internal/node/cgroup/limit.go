@@ -18,10 +18,13 @@ import (
 // SetWeight gives g a share of its parent's CPU in proportion to a request.
 func (g Group) SetWeight(request grant.MilliCPU) error {
 	if g.V2 {
-		return write(g.path(CPU, "", "cpu.weight"), itoa(min(max(int64(request)/10, 1), 10_000)))
+		return write(g.path(CPU, "", "cpu.weight"), itoa(WeightFor(request)))
 	}
 	return write(g.path(CPU, "cpu.shares", ""), itoa(min(max(int64(request), 2), 262_144)))
 }
+
+// WeightFor returns the cpu.weight that SetWeight writes on v2.
+func WeightFor(request grant.MilliCPU) int64 { return min(max(int64(request)/10, 1), 10_000) }
 
 // SetMemory caps g's memory. Below present use the kernel first drops cache, which takes time; if that is not
 // enough, v1 fails with EBUSY and v2 kills.

@@ -20,13 +20,16 @@ import (
 // Handle is all that it takes to measure, limit and kill a container, whichever driver started it.
 type Handle struct {
 	ID            container.ID
-	Parent, Group cgroup.Group  // Its cgroup, in one of [Groups.Parents].
-	Folder        rundir.Folder // For what an agent and a keeper must tell each other of it.
-	Request       grant.Resources
-	CPULimit      grant.MilliCPU // Zero if it has none.
-	Priority      int32
-	Notice        time.Duration
-	Started       mono.Time // When the node admitted it.
+	Parent, Group cgroup.Group // Its cgroup, in one of [Groups.Parents].
+	// OwnDying, if set, is a group in [Groups.Dying] where only this container dies. One with no single first process needs it, or
+	// nobody could tell its processes from other victims' once they had been moved.
+	OwnDying *cgroup.Group
+	Folder   rundir.Folder // For what an agent and a keeper must tell each other of it.
+	Request  grant.Resources
+	CPULimit grant.MilliCPU // Zero if it has none.
+	Priority int32
+	Notice   time.Duration
+	Started  mono.Time // When the node admitted it.
 }
 
 // Container is one container under control. A goroutine of its own sees it through its life, so no caller waits for the kernel.

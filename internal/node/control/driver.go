@@ -37,6 +37,12 @@ type Processes interface {
 	CommandExited() bool
 }
 
+// Announcer is for Processes that must act before a kill begins.
+type Announcer interface {
+	// Announce comes after the kill is marked, and before any process is moved or signalled. It returns within milliseconds.
+	Announce(why container.End)
+}
+
 // Instance is one container, as its driver has it in an agent. The container's goroutine calls Run, Wait, Result and Tidy, in that
 // order, unless it had [Ended] already. The Supervisor's goroutine calls the rest.
 type Instance interface {

@@ -97,7 +97,7 @@ func (c *Container) followTeardown(dying cgroup.Group, now, hurriedAt mono.Time)
 	still := now.Sub(max(d.freedAt, hurriedAt))
 	if !d.forced && (hurry && still >= stuckHurried || still >= stuckIdle) {
 		d.forced = true
-		go force(c.Group, dying, c.init, func(int) bool { return true })
+		go c.force(dying, c.init, func(int) bool { return true })
 	}
 	if !hurry {
 		return false
@@ -124,26 +124,44 @@ func (c *Container) AwaitCalm() {
 }
 
 // force frees the memory of a victim's processes that can't run: another program froze them, or they wait for a device.
-func force(g, dying cgroup.Group, init int, stuck func(pid int) bool) {
+func (c *Container) force(dying cgroup.Group, init int, stuck func(pid int) bool) {
+	dying = c.diesIn(dying)
 	namespace := func(pid int) string {
 		link, _ := os.Readlink("/proc/" + strconv.Itoa(pid) + "/ns/pid") // A process that is gone is in none.
 		return link
 	}
 	own := namespace(init)
-	left, _ := g.Processes() // A group that is gone has none.
-	moved, _ := dying.Processes()
-	for _, pid := range slices.Concat(left, moved) {
+	list := func() []int {
+		left, _ := c.Group.Processes() // A group that is gone has none.
+		moved, _ := dying.Processes()
+		return slices.Concat(left, moved)
+	}
+	isVictims := func(pid int) bool { // Asked once the process is open, since its PID may have been reused.
+		if c.OwnDying != nil {
+			return slices.Contains(list(), pid)
+		}
+		return own != "" && own != namespace(os.Getpid()) && namespace(pid) == own
+	}
+	for _, pid := range list() {
 		p, err := proc.Open(pid)
 		if err != nil {
 			continue
 		}
-		if own != "" && own != namespace(os.Getpid()) && stuck(pid) && namespace(pid) == own {
+		if stuck(pid) && isVictims(pid) {
 			p.Signal(unix.SIGKILL)
 			_ = dying.Only(cgroup.CPU, cgroup.Freezer).Add(pid) // One that has begun to exit needs no thaw.
 			p.FreeMemory()
 		}
 		p.Close()
 	}
+}
+
+// diesIn returns the group to which the container's processes are moved, given the node's.
+func (c *Container) diesIn(dying cgroup.Group) cgroup.Group {
+	if c.OwnDying != nil {
+		return *c.OwnDying
+	}
+	return dying
 }
 
 // Await returns once every process is gone and the memory is back, and carries out a kill meanwhile. A driver calls it
@@ -200,7 +218,10 @@ const hurriedLook = host.Step / 5
 func (c *Container) execute(dying cgroup.Group) {
 	why := c.State().End
 	_ = c.Folder.SetMark(rundir.Killed, why) // This process also has the reason in memory.
-	if c.overdue.Load() {                    // Whatever then can't be moved is hurried inside batch.
+	if announcer, ok := c.processes.(Announcer); ok {
+		announcer.Announce(why)
+	}
+	if c.overdue.Load() { // Whatever then can't be moved is hurried inside batch.
 		c.processes.Stop()
 	} else if why.Reason == container.LeaseExpired { // It must not run on while it waits for the move.
 		c.hold(true)
@@ -211,7 +232,7 @@ func (c *Container) execute(dying cgroup.Group) {
 			proc.SignalGroup(c.Group, unix.SIGKILL, 0) // A starved first process would be slow to pass its SIGKILL on.
 		}
 		c.keepPolicy()
-		c.Group.Drain(dying, cgroup.MoveWithin)
+		c.Group.Drain(c.diesIn(dying), cgroup.MoveWithin)
 	})
 	c.processes.Stop()
 	c.mu.Lock()
@@ -228,7 +249,7 @@ func (c *Container) forceIfAsleep(dying cgroup.Group) {
 	killed, init := c.teardown.killedAt != 0, c.init
 	c.mu.Unlock()
 	if killed {
-		force(c.Group, dying, init, isAsleep)
+		c.force(dying, init, isAsleep)
 	}
 }
 

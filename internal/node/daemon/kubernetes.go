@@ -26,6 +26,8 @@ type Kubernetes struct {
 	KubeNode      string `group:"Kubernetes" placeholder:"NAME" help:"This machine's Node (default: its host name)."`
 	KubeletConfig string `group:"Kubernetes" placeholder:"FILE" help:"A KubeletConfiguration with the eviction thresholds (default: those of the running kubelet)."`
 	LocalPods     bool   `group:"Kubernetes" help:"Let batch reach this machine's own pods, whose ingress policies can't keep it out."`
+	LentPods      bool   `group:"Kubernetes" help:"Admit lent pods, which this machine's own kubelet runs. It needs cgroup v2, sublet-nri and --kubeconfig."`
+	InPod         bool   `group:"Kubernetes" help:"With --lent-pods: the agent runs in a DaemonSet. It takes only pods, uses its pod's account, and starts the keeper outside its pod."`
 
 	CredentialProviders      string `group:"Kubernetes" and:"providers" placeholder:"FILE" help:"The kubelet's --image-credential-provider-config. With it, any spec may run an image that this machine may pull."`
 	CredentialProviderBinDir string `group:"Kubernetes" and:"providers" placeholder:"DIR" help:"The kubelet's --image-credential-provider-bin-dir."`
@@ -62,7 +64,7 @@ func (s *Settings) kubelet(scope linux.Scope, log *slog.Logger, readOnly bool) (
 	if err != nil {
 		return nil, err
 	}
-	if s.Kubeconfig != "" {
+	if s.Kubeconfig != "" || s.InPod {
 		kubeapi.LogTo(log)
 		if cfg.API, err = kubeapi.New(s.Kubeconfig); err != nil {
 			return nil, fmt.Errorf("--kubeconfig: %w", err)

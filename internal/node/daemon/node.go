@@ -110,6 +110,10 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	if err := errors.Join(err, unreadable); err != nil {
 		return err
 	}
+	labels, err := s.takePods(&cfg, &v)
+	if err != nil {
+		return err
+	}
 	v.units.ask(ctx)
 	s.besidePods(&cfg.Containers, v.kubelet)
 	var local net.Listener
@@ -138,7 +142,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	}
 	w := newWitness(h, s.StateDir, o.Log)
 	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
-		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.Labels), Host: o.watched(w), Lock: &w.mu, Logs: h, Inputs: h,
+		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(labels), Host: o.watched(w), Lock: &w.mu, Logs: h, Inputs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
 		Boot: boot, Part: part, Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen, Revoked: revoked, Doubt: h.Doubt, Starting: h.Starting,
 		DeleteCheckpoints: deleteCheckpoints,
@@ -236,5 +240,8 @@ func Remove(s *Settings) error {
 	if err != nil {
 		return SettingError{err}
 	}
-	return linux.Remove(scope, s.RunDir, s.StateDir, kubelet.File, seenFile, bootFile, pki.RevokedFile)
+	return linux.Remove(scope, s.RunDir, s.StateDir, stateFiles...)
 }
+
+// stateFiles are those in the state folder that package linux does not know.
+var stateFiles = []string{kubelet.File, seenFile, bootFile, pki.RevokedFile}

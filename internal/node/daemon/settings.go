@@ -128,7 +128,7 @@ func (s *Settings) Scope() (linux.Scope, error) {
 	if err != nil {
 		return linux.Scope{}, err
 	}
-	scope := linux.Scope{Parent: parent, Name: s.CgroupName, CPUs: s.CPUs, Memory: grant.Bytes(s.Memory)}
+	scope := linux.Scope{Parent: parent, Name: s.batchName(parent), CPUs: s.CPUs, Memory: grant.Bytes(s.Memory)}
 	if err := parent.CheckWhole(); s.CPUs == "" && err != nil {
 		return scope, fmt.Errorf("--cgroup-parent: %w", err)
 	}

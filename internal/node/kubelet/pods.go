@@ -40,6 +40,7 @@ type pod struct {
 	Name, Workload string
 	Request        grant.Resources
 	Left           bool `json:",omitempty"` // It is finished or deleted, but may run on for as long as it has a cgroup.
+	Lent           bool `json:",omitempty"` // It is batch, and no service.
 }
 
 func recall(stateDir string) (memory, error) {
@@ -115,7 +116,7 @@ func (s *Source) set(p *corev1.Pod, summary pod) {
 
 func (s *Source) setLocked(p *corev1.Pod, summary pod) {
 	uid := uidOf(p)
-	if _, seen := s.placed[uid]; summary.Left || p.DeletionTimestamp != nil {
+	if _, seen := s.placed[uid]; summary.Left || summary.Lent || p.DeletionTimestamp != nil {
 		delete(s.placed, uid)
 	} else if !seen {
 		s.placed[uid] = true
@@ -135,7 +136,7 @@ func uidOf(p *corev1.Pod) string {
 // summarize counts a request as the kubelet does: with sidecars, overhead, and the greater side of a resize.
 func summarize(p *corev1.Pod) pod {
 	request := podspec.Resources(resource.PodRequests(p, resource.PodResourcesOptions{UseStatusResources: true}))
-	return pod{Name: p.Namespace + "/" + p.Name, Workload: p.Namespace + "/" + workloadOf(p), Request: request, Left: kubeapi.Finished(p)}
+	return pod{Name: p.Namespace + "/" + p.Name, Workload: p.Namespace + "/" + workloadOf(p), Request: request, Left: kubeapi.Finished(p), Lent: isLent(p)}
 }
 
 // scheduledAt ends the name of a CronJob's Job: the minutes since 1970.

@@ -76,6 +76,7 @@ type Source struct {
 	// placed has the pods that are bound here and not on their way out: true until this Source has seen their cgroup.
 	placed  map[string]bool
 	changed func()
+	groups  []podGroup // As of the last Find.
 }
 
 // New returns a Source that starts from what an earlier one has kept.
@@ -91,7 +92,7 @@ func New(cfg Config) *Source {
 		cfg.Log.Warn("what was kept about Kubernetes is unreadable, and will be learned again", "cause", err)
 	}
 	for uid, p := range s.known.Pods { // The API server may be down, and a boot takes every cgroup.
-		if !p.Left && cfg.API != nil { // With none, nothing would say that they have left.
+		if !p.Left && !p.Lent && cfg.API != nil { // With none, nothing would say that they have left.
 			s.placed[uid] = true
 		}
 	}
@@ -259,10 +260,14 @@ func (s *Source) services(groups []podGroup) []linux.Found {
 			s.dirty = true
 		}
 	}
+	s.groups = groups
 	var found []linux.Found
 	for _, g := range groups {
+		s.learnIfLentLocked(g.uid)
 		p, ok := s.known.Pods[g.uid]
-		if !ok {
+		if p.Lent {
+			continue
+		} else if !ok {
 			p = s.unknown(g)
 		}
 		found = append(found, linux.Found{Cgroup: g.path, Name: p.Name, Workload: p.Workload, Request: p.Request})

@@ -24,6 +24,7 @@ import (
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/control"
 	"sublet.example/sublet/internal/node/driver/exec"
+	"sublet.example/sublet/internal/node/driver/kubelet"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
@@ -40,7 +41,11 @@ type Config struct {
 	DiskReserve grant.Bytes
 	DiskRate    grant.Bytes // What batch may read and write each second while services keep waiting for a disk. Zero for no limit.
 	Containers  exec.Options
-	Log         *slog.Logger
+	Pods        kubelet.Kubernetes // Nil on a node that admits no pods.
+	// InPod says that the agent itself runs in a pod. The keeper then runs outside it, and removes the node once it is abandoned.
+	InPod      bool
+	StateFiles []string // For that: the last argument of [Remove].
+	Log        *slog.Logger
 }
 
 const (
@@ -56,6 +61,7 @@ type Host struct {
 	site     site
 	control  *control.Supervisor
 	driver   *exec.Driver
+	pods     *kubelet.Driver
 	finder   *finder
 	gate     gate
 	keeper   *keeperWatch
@@ -84,7 +90,7 @@ func Open(cfg Config) (_ *Host, err error) {
 			h.release()
 		}
 	}()
-	for _, step := range []func() error{h.finder.search, h.claim, h.adopt} {
+	for _, step := range []func() error{h.finder.search, h.claim, h.adopt, h.adoptPods} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -110,6 +116,9 @@ func Open(cfg Config) (_ *Host, err error) {
 		})
 	})
 	h.background.Go(func() { h.keeper.run(ctx) })
+	if cfg.InPod {
+		h.background.Go(func() { h.keeper.replaceInherited(ctx, h.site.dir) })
+	}
 	h.background.Go(h.saveAll)
 	return h, nil
 }
@@ -126,6 +135,9 @@ func (h *Host) claim() (err error) {
 		}
 	}
 	if err := h.cfg.Scope.Prepare(); err != nil {
+		return err
+	}
+	if err := h.site.startSlices(); err != nil {
 		return err
 	}
 	if err := makeGroups(h.cfg.Scope); err != nil {
@@ -160,7 +172,7 @@ func (h *Host) adopt() (err error) {
 	h.table = &h.control.Table
 	h.driver, err = exec.Open(exec.Config{
 		Layout: h.site.layout(), Options: options, StateDir: h.cfg.StateDir, Launcher: h.cfg.Keeper, DiskReserve: h.cfg.DiskReserve,
-		MayStart: h.mayStart, Lapsed: h.lapsed, Reads: h.control.Reads(), Log: h.cfg.Log,
+		MayStart: h.mayStart, Lapsed: h.lapsed, Foreign: h.site.pods().Owns, Reads: h.control.Reads(), Log: h.cfg.Log,
 	})
 	if err != nil {
 		return err
@@ -194,7 +206,9 @@ func (h *Host) Sample(s *host.Sample) (err error) {
 	}
 	local := h.local.Load()
 	s.Closed, s.SwitchedOff, h.armed.Floor = cmp.Or(h.driver.DiskHung(), local.closed), local.off, local.floor
-	s.CantStart = h.driver.CantStart()
+	if !h.cfg.InPod { // A pod needs nothing that this is about.
+		s.CantStart = h.driver.CantStart()
+	}
 	return nil
 }
 
@@ -204,6 +218,8 @@ func (h *Host) Enforce(l host.Limits) error {
 	h.gate.enforced(l)
 	if err != nil {
 		h.remake()
+	} else {
+		h.pods.Enforced(l.CPU)
 	}
 	return cmp.Or(err, h.armErr, h.keeper.trouble())
 }
@@ -220,11 +236,15 @@ func (h *Host) remake() {
 
 // Start implements [host.Host].
 func (h *Host) Start(id container.ID, spec *container.Spec) error {
+	driver, err := h.driverFor(spec)
+	if err != nil {
+		return err
+	}
 	claim, _ := h.table.Claim()
 	if err := h.memory.makeRoom(claim + h.unheld + spec.Request.Memory); err != nil {
 		return err
 	}
-	return h.control.Start(h.driver, id, spec)
+	return h.control.Start(driver, id, spec)
 }
 
 // Warn implements [host.Host].
@@ -306,7 +326,7 @@ func (h *Host) Close() error {
 	h.background.Wait()
 	defer h.release()
 	h.control.Close()
-	if !h.driver.Close() {
+	if noPods := h.pods.Close(); !h.driver.Close() || !noPods {
 		return nil
 	}
 	return h.site.remove()
@@ -328,7 +348,7 @@ func (h *Host) release() {
 // remove kills what is left of batch and removes its groups. A keeper that an agent started then exits.
 func (s site) remove() error {
 	batch, dying := s.Scope.batch(), s.Scope.dying()
-	errs := []error{os.RemoveAll(s.dir.path(siteFile)), s.layout().RemoveHelpers()}
+	errs := []error{os.RemoveAll(s.dir.path(siteFile)), s.layout().RemoveHelpers(), s.pods().RemoveAll()}
 	_ = batch.LimitIO(0) // It may not be there, or have no such limit.
 	for _, name := range batch.Children() {
 		errs = append(errs, control.Destroy(batch.Leaf(name), dying))

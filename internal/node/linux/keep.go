@@ -47,6 +47,12 @@ func KeeperMain(args []string) int {
 	flags := flag.NewFlagSet("sublet-keeper", flag.ContinueOnError)
 	base := flags.String("run-dir", cmp.Or(os.Getenv("SUBLET_RUN_DIR"), DefaultRunDir), "the agent's run folder")
 	transient := flags.Bool("transient", false, "exit if another keeper runs, and once there is no agent and no container")
+	var abandoned removal
+	flags.DurationVar(&abandoned.after, "remove-after", 0, "with --transient: remove the node's cgroups and files once it has had no agent or sublet-nri for this long")
+	flags.Func("state-file", "with --remove-after: a further `file` in the state folder to remove", func(name string) error {
+		abandoned.stateFiles = append(abandoned.stateFiles, name)
+		return nil
+	})
 	if err := flags.Parse(args); errors.Is(err, flag.ErrHelp) {
 		return 0
 	} else if err != nil || flags.NArg() > 0 {
@@ -58,7 +64,12 @@ func KeeperMain(args []string) int {
 	CalmMonitor()
 	debug.SetGCPercent(25)
 	signal.Ignore(unix.SIGHUP, unix.SIGPIPE)
-	if err := Keep(*base, *transient); err != nil {
+	removeIfAbandoned := abandoned.plan(*base)
+	err := Keep(*base, *transient)
+	if err == nil {
+		err = removeIfAbandoned()
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "sublet-keeper:", err)
 		return 1
 	}

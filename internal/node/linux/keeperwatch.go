@@ -163,7 +163,7 @@ func (k *keeperWatch) start() {
 	k.failure.Store(nil)
 	cmd := exec.Command(k.cfg.Keeper, "--run-dir", k.cfg.RunDir, "--transient")
 	cmd.Dir, cmd.Env, cmd.SysProcAttr = "/", []string{}, &syscall.SysProcAttr{Setsid: true}
-	if err := cmd.Start(); err != nil {
+	if err := k.cfg.startKeeper(cmd); err != nil {
 		k.failure.Store(&err)
 		close(exited)
 		return

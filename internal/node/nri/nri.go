@@ -2,7 +2,7 @@
 
 // Package nri is the start hook for pods: a plugin of containerd's Node Resource Interface that holds each container's
 // start until batch has made room for its pod. It is a process of its own, so that it holds starts for the keeper
-// while the agent is dead or frozen.
+// while the agent is dead or frozen. It is also the gate of lent pods, which it lets start only in batch's cgroup.
 package nri
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/containerd/nri/pkg/api"
 	"github.com/containerd/nri/pkg/stub"
 
+	"sublet.example/sublet/internal/kube/lentpod"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
@@ -66,7 +67,7 @@ func (p *Plugin) serve(ctx context.Context, socket string) error {
 	}
 	defer conn.Close()
 	// The last index, so that no other plugin's delay comes between the clearing and the start.
-	s, err := stub.New(p, stub.WithPluginName("sublet"), stub.WithPluginIdx("99"), stub.WithConnection(conn), stub.WithOnClose(cancel), stub.WithLogger(quiet{p.Log}))
+	s, err := stub.New(p, stub.WithPluginName(lentpod.Plugin), stub.WithPluginIdx("99"), stub.WithConnection(conn), stub.WithOnClose(cancel), stub.WithLogger(quiet{p.Log}))
 	if err != nil {
 		return err
 	}
@@ -109,15 +110,20 @@ func start(ctx context.Context, s stub.Stub) error {
 }
 
 // StartContainer implements [stub.StartContainerInterface]. It comes after the image's pull, and again at each restart.
-// It returns no error, since that would fail the start.
-func (p *Plugin) StartContainer(_ context.Context, pod *api.PodSandbox, _ *api.Container) error {
+// For a service it returns no error, since that would fail the start.
+func (p *Plugin) StartContainer(_ context.Context, pod *api.PodSandbox, c *api.Container) error {
+	if p.isLent(pod, c) {
+		return p.startLent(pod, c)
+	}
 	p.hold(pod)
 	return nil
 }
 
 // UpdateContainer implements [stub.UpdateContainerInterface]. It comes before a container's resize in place.
-func (p *Plugin) UpdateContainer(_ context.Context, pod *api.PodSandbox, _ *api.Container, _ *api.LinuxResources) ([]*api.ContainerUpdate, error) {
-	p.hold(pod)
+func (p *Plugin) UpdateContainer(_ context.Context, pod *api.PodSandbox, c *api.Container, _ *api.LinuxResources) ([]*api.ContainerUpdate, error) {
+	if !p.isLent(pod, c) {
+		p.hold(pod)
+	}
 	return nil, nil
 }
 

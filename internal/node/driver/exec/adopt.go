@@ -106,6 +106,9 @@ func (d *Driver) sweep() {
 		}
 	}
 	for _, name := range d.at.Batch.Children() {
+		if d.cfg.Foreign != nil && d.cfg.Foreign(name) {
+			continue
+		}
 		if id := container.ID(strings.TrimPrefix(name, groupPrefix)); d.byID[id] == nil {
 			d.work.Go(func() { d.complain(control.Destroy(d.at.Batch.Leaf(name), d.at.Dying)) })
 		}

@@ -65,8 +65,10 @@ type Config struct {
 	MayStart func(admitted mono.Time) error
 	// Lapsed says the same without waiting.
 	Lapsed func(admitted mono.Time) bool
-	Reads  *proc.Budget // For the looks at what commands leave behind.
-	Log    *slog.Logger
+	// Foreign reports whether a cgroup in batch is another driver's. It may be nil.
+	Foreign func(name string) bool
+	Reads   *proc.Budget // For the looks at what commands leave behind.
+	Log     *slog.Logger
 }
 
 // The folders in StateDir.

@@ -1,0 +1,77 @@
+//go:build linux
+
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	poddriver "sublet.example/sublet/internal/node/driver/kubelet"
+	"sublet.example/sublet/internal/node/kubelet"
+	"sublet.example/sublet/internal/node/linux"
+)
+
+// batchSlice takes the place of the default --cgroup-name under the systemd cgroup driver. sublet.slice is the agent's own, and any
+// sublet-*.slice would lie inside that.
+const defaultBatchName, batchSlice = "sublet", "lent" + poddriver.SliceSuffix
+
+// batchName returns that of batch's cgroup in a parent.
+func (s *Settings) batchName(parent cgroup.Group) string {
+	if s.LentPods && s.CgroupName == defaultBatchName {
+		if systemd, _ := kubelet.UsesSystemd(parent); systemd { // checkLentPods reports an error.
+			return batchSlice
+		}
+	}
+	return s.CgroupName
+}
+
+// checkLentPods says why the node can't do as --lent-pods and --in-pod ask.
+func (s *Settings) checkLentPods(scope linux.Scope) error {
+	switch {
+	case s.InPod && !s.LentPods:
+		return errors.New("--in-pod needs --lent-pods, or nothing could run")
+	case !s.LentPods:
+		return nil
+	case s.Kubeconfig == "" && !s.InPod:
+		return errors.New("--lent-pods needs --kubeconfig")
+	case len(s.Labels) >= apipb.MaxLabels:
+		return fmt.Errorf("--lent-pods needs fewer than %d --labels", apipb.MaxLabels)
+	case s.CgroupParent != "/":
+		return errors.New("--lent-pods needs the whole machine, and so the default --cgroup-parent")
+	case !scope.Parent.V2:
+		return errors.New("--lent-pods needs cgroup v2: on v1, batch's CPU can't be lowered under a pod's own limit")
+	}
+	systemd, err := kubelet.UsesSystemd(scope.Parent)
+	stem, sliced := strings.CutSuffix(scope.Name, poddriver.SliceSuffix)
+	switch {
+	case err != nil:
+		return fmt.Errorf("--lent-pods: %w", err)
+	case systemd && (!sliced || strings.Contains(stem, "-") || stem == defaultBatchName):
+		return errors.New("--cgroup-name: the kubelet's cgroup driver is systemd, so batch must be a slice of its own with no hyphen, such as " + batchSlice)
+	case !systemd && sliced:
+		return errors.New("--cgroup-name: the kubelet's cgroup driver is cgroupfs, so batch can't be a slice")
+	}
+	return nil
+}
+
+// takePods has a node admit pods, if it is to. It returns the node's labels.
+func (s *Settings) takePods(cfg *linux.Config, v *survey) (labels map[string]string, _ error) {
+	if err := s.checkLentPods(v.scope); err != nil {
+		return nil, SettingError{err}
+	} else if !s.LentPods {
+		return s.Labels, nil
+	}
+	cfg.Pods, cfg.InPod, cfg.StateFiles = v.kubelet, s.InPod, stateFiles
+	labels = map[string]string{}
+	maps.Copy(labels, s.Labels)
+	labels[grant.PodsLabel] = grant.PodsToo
+	if s.InPod {
+		labels[grant.PodsLabel] = grant.PodsOnly
+	}
+	return labels, nil
+}

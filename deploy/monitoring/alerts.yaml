@@ -33,6 +33,22 @@ groups:
         annotations:
           summary: "The ledger keeps electing leaders."
           runbook: docs/runbook.md#subletledgerelections
+      - alert: SubletMemberLinkBroken
+        expr: >-
+          sublet_ledger_broken_links > 0 or sublet_scheduler_broken_links > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a broken link ({{ $labels.fault }}) to another member of the ledger or the queue."
+          runbook: docs/runbook.md#subletmemberlinkbroken
+      - alert: SubletQueueDiskSlow
+        expr: >-
+          sublet_scheduler_write_seconds > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A write to the queue's disk on {{ $labels.instance }} takes over 100 ms."
+          runbook: docs/runbook.md#subletqueuediskslow
   - name: sublet-brokers
     rules:
       - alert: SubletServerDown

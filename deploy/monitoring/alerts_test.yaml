@@ -85,6 +85,22 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{alertname="SubletLedgerElections"}', value: 1}]
+  - name: SubletMemberLinkBroken
+    interval: 1m
+    input_series:
+      - {series: 'sublet_scheduler_broken_links{instance="a", fault="large_packets"}', values: 1+0x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="SubletMemberLinkBroken"}', value: 1}]
+  - name: SubletQueueDiskSlow
+    interval: 1m
+    input_series:
+      - {series: 'sublet_scheduler_write_seconds{instance="a"}', values: 0.5+0x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="SubletQueueDiskSlow"}', value: 1}]
   - name: SubletServerDown
     interval: 1m
     input_series:

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"time"
 
@@ -80,8 +79,7 @@ type disk struct {
 	written   int64  // The same, since it was opened.
 	failed    error
 	writingAt time.Time // When the write in progress began.
-	syncTimes [4]time.Duration
-	syncs     int
+	syncTimes recent
 }
 
 // openDisk opens a data folder, making it if need be, and checks all of it.
@@ -221,14 +219,14 @@ func (d *disk) syncTimeLocked() time.Duration {
 	if d.stalledLocked() {
 		return time.Since(d.writingAt)
 	}
-	return slices.Min(d.syncTimes[:])
+	return d.syncTimes.least()
 }
 
 // slowestWrite returns the longest of the last few writes.
 func (d *disk) slowestWrite() time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return slices.Max(d.syncTimes[:])
+	return d.syncTimes.most()
 }
 
 // stalled reports whether the write in progress has hung.
@@ -244,6 +242,12 @@ func (d *disk) stalledLocked() bool {
 
 // write runs one transaction. If it succeeds, then runs under the lock.
 func (d *disk) write(what string, transaction func() error, then func()) error {
+	return d.writeBytes(what, 0, transaction, then)
+}
+
+// writeBytes times a write by each append's worth of its size. A leader writes more at once than its followers are sent,
+// and its disk would otherwise look slower than theirs under the same load.
+func (d *disk) writeBytes(what string, size int, transaction func() error, then func()) error {
 	began := time.Now()
 	d.mu.Lock()
 	err := d.failed
@@ -265,8 +269,7 @@ func (d *disk) write(what string, transaction func() error, then func()) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.writingAt = time.Time{}
-	d.syncs++
-	d.syncTimes[d.syncs%len(d.syncTimes)] = time.Since(began)
+	d.syncTimes.add(time.Since(began) / time.Duration(max(1, size/installRate)))
 	then()
 	return nil
 }

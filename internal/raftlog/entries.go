@@ -64,7 +64,7 @@ func (d *disk) StoreLogs(entries []*raft.Log) error {
 		size += len(e.Data)
 	}
 	last := entries[len(entries)-1]
-	return d.write("append to the log", func() error { return d.bolt.StoreLogs(sealed) }, func() {
+	return d.writeBytes("append to the log", size, func() error { return d.bolt.StoreLogs(sealed) }, func() {
 		d.last = Position{last.Term, last.Index}
 		d.logged, d.written = d.logged+int64(size), d.written+int64(size)
 	})

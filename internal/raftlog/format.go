@@ -5,7 +5,7 @@ import "slices"
 // AllRead reports whether every member answers, and says that its Machine reads a format.
 func (l *Log) AllRead(format uint32) bool {
 	others := l.gate.others(l.Standing())
-	answers, _ := l.ask(others, greetTimeout)
+	answers, _ := l.ask(others)
 	return l.options.Reads >= format && !slices.ContainsFunc(others, func(p Peer) bool { return answers[p.Name].Reads < format })
 }
 

@@ -1,8 +1,9 @@
 // Package raftlog replicates a log over one or three members, with hashicorp/raft.
 //
 // It adds what the library leaves out: a gate that makes an old or empty disk harmless (gate.go and pact.go), checksums and a
-// safe stop (disk.go), appends that wait for an absent peer (transport.go), and an election within moments of a
-// leader's death (succession.go). It knows nothing of what the entries mean.
+// safe stop (disk.go), appends that wait for an absent peer (transport.go), an election within moments of a
+// leader's death (succession.go), and a lead that goes to whoever can commit in time (progress.go).
+// It knows nothing of what the entries mean.
 package raftlog
 
 import (
@@ -45,6 +46,7 @@ var (
 // Options are a member's settings and its seams.
 type Options struct {
 	Name string
+	Zone string // Where it runs. Only people go by it.
 	Dir  string
 	// Members lists one or three, this one included. An empty disk learns its peers here, and these addresses
 	// override those in the log.
@@ -63,6 +65,8 @@ type Options struct {
 	MaxAppend int
 	// KeepForJoiner, if set, returns how many bytes of log are worth keeping for a member that installs a snapshot.
 	KeepForJoiner func() int64
+	// Readiness, if set, says whether the member's owner could use the lead now. It must not wait.
+	Readiness func() Readiness
 }
 
 // WithDefaults fills in what o leaves nil.
@@ -78,6 +82,9 @@ func (o Options) WithDefaults() Options {
 	}
 	if o.BeforeSync == nil {
 		o.BeforeSync = func() {}
+	}
+	if o.Readiness == nil {
+		o.Readiness = func() Readiness { return Ready }
 	}
 	if o.Logger == nil {
 		o.Logger = slog.Default()
@@ -95,6 +102,7 @@ type Log struct {
 	applier  *applier
 	gatherer gatherer
 	joiners  joiners
+	links    links
 	accepted chan net.Conn
 	founding chan func() // Run between rounds of asking.
 
@@ -114,6 +122,17 @@ type engine struct {
 	*raft.Raft
 	transport *transport
 	reloading sync.Mutex
+
+	resigned       atomic.Uint64 // A term in which it has given up the lead. The library finds out when nobody answers it.
+	uncommittedFor atomic.Int64  // A time.Duration: how long a leader has had entries, and committed none.
+}
+
+// lead is as in [Log.Lead].
+func (e *engine) lead() uint64 {
+	if term := e.CurrentTerm(); e.State() == raft.Leader && term != e.resigned.Load() {
+		return term
+	}
+	return 0
 }
 
 // Open checks the data folder and starts a member, which then waits for its peers in the background. The caller
@@ -168,7 +187,9 @@ func (l *Log) run() error {
 	}
 	l.workers.Go(e.transport.run)
 	l.workers.Go(func() { l.watchLeader(e) })
-	l.workers.Go(func() { l.watchDisk(e) })
+	l.workers.Go(func() { l.watchProgress(e) })
+	l.workers.Go(func() { l.probeLinks(dialled) })
+	l.workers.Go(func() { l.probeLinks(large) })
 	l.workers.Go(func() { l.compact(e) })
 	l.workers.Go(l.keepPacts)
 	l.workers.Go(func() {
@@ -191,7 +212,7 @@ func (l *Log) run() error {
 func (l *Log) passGate() error {
 	remindAt := time.Now().Add(2 * time.Second)
 	for {
-		answers, errs := l.ask(l.gate.others(l.Standing()), greetTimeout)
+		answers, errs := l.ask(l.gate.others(l.Standing()))
 		l.gate.hear(answers)
 		cluster, term, err := l.gate.pass(l.Standing())
 		if err == nil {
@@ -261,14 +282,13 @@ func (l *Log) Standing() Standing {
 	pacts := l.pacts.standing() // First, so that the position beside a pledge is from after it.
 	s := l.disk.standing()
 	s.Name, s.Reads, s.Pacts, s.SetAside = l.options.Name, l.options.Reads, pacts, l.setAside
-	if y := l.yielded.Load(); y != nil && time.Since(y.at) < yieldCounts {
-		s.SyncAsLeader = y.syncTime
-	}
+	s.Zone = l.options.Zone
 	e := l.engine.Load()
 	if e == nil {
 		s.Phase, s.Waiting = Starting, *l.waiting.Load()
 	} else {
 		l.describe(e, &s)
+		l.describeProgress(e, &s)
 	}
 	if err := l.Err(); err != nil {
 		s.Phase, s.Waiting = Stopped, err.Error()
@@ -284,7 +304,7 @@ func (l *Log) describe(e *engine, s *Standing) {
 		s.Applied = e.AppliedIndex()
 	}
 	switch {
-	case e.State() == raft.Leader:
+	case e.lead() != 0:
 		s.Phase, s.Leader, s.Silence = Leading, s.Name, 0
 	case !l.gate.caughtUp(s.Last):
 		s.Phase, s.Waiting = CatchingUp, "its log is behind that of another member, and it needs a leader to copy from"
@@ -301,10 +321,7 @@ func (l *Log) Lead() uint64 {
 	if e == nil || l.Err() != nil {
 		return 0
 	}
-	if term := e.CurrentTerm(); e.State() == raft.Leader {
-		return term
-	}
-	return 0
+	return e.lead()
 }
 
 // Changed returns a channel that is closed when this member next gains or loses the lead, or the members change.
@@ -313,9 +330,25 @@ func (l *Log) Changed() <-chan struct{} { return l.applier.changed.Next() }
 // Propose commits an entry, and returns what the Machine made of it. Concurrent proposals share their syncs.
 // After an error the entry may or may not be committed.
 func (l *Log) Propose(ctx context.Context, entry []byte) (any, error) {
+	return l.outcome(ctx, func(e *engine) raft.ApplyFuture { return l.gatherer.apply(e, entry, l.options.Gather) })
+}
+
+// Enqueue is Propose in two steps, for a caller that has several entries under way. It blocks for a second at most. Of
+// two entries that are both committed, the one enqueued first comes first. But that one can also fail alone.
+func (l *Log) Enqueue(entry []byte) (wait func(context.Context) (any, error)) {
+	if l.Lead() == 0 {
+		return func(context.Context) (any, error) { return nil, ErrNotLeader }
+	}
+	future := l.engine.Load().Apply(entry, enqueueTimeout)
+	return func(ctx context.Context) (any, error) {
+		return l.outcome(ctx, func(*engine) raft.ApplyFuture { return future })
+	}
+}
+
+func (l *Log) outcome(ctx context.Context, apply func(*engine) raft.ApplyFuture) (any, error) {
 	var future raft.ApplyFuture
 	err := l.await(ctx, func(e *engine) raft.Future {
-		future = l.gatherer.apply(e, entry, l.options.Gather)
+		future = apply(e)
 		return future
 	})
 	if err != nil {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"sublet.example/sublet/mono"
 )
 
 // Machine is the state that the log replicates. Its methods are called one at a time, and Restore comes first.
@@ -67,13 +69,23 @@ type applier struct {
 	roll    roll
 	broken  error         // Once set, the state is not to be trusted or saved.
 	applied atomic.Uint64 // Zero from a restore until the next entry.
+	began   atomic.Int64  // A mono.Time: when the Machine was given the entry that it is applying. Zero if there is none.
+}
+
+func (a *applier) busyFor() time.Duration {
+	if began := a.began.Load(); began != 0 {
+		return mono.Now().Sub(mono.Time(began))
+	}
+	return 0
 }
 
 func (a *applier) Apply(e *raft.Log) any {
 	if a.broken != nil {
 		return a.broken
 	}
+	a.began.Store(int64(mono.Now()))
 	result, err := a.machine.Apply(e.Term, e.Data)
+	a.began.Store(0)
 	if err != nil {
 		return a.stop(fmt.Errorf("apply entry %d: %w", e.Index, err))
 	}

@@ -19,7 +19,7 @@ func (l *Log) GoOnWithout(name string) error {
 		if p.Name != name {
 			continue
 		}
-		if answers, _ := l.ask([]Peer{p}, greetTimeout); len(answers) > 0 {
+		if answers, _ := l.ask([]Peer{p}); len(answers) > 0 {
 			return fmt.Errorf("%s is not gone: it answers", name)
 		}
 		l.options.Logger.Warn("going on without a member, on the operator's word", "member", l.options.Name, "gone", name)
@@ -46,7 +46,7 @@ func (l *Log) Remove(ctx context.Context, name string) error {
 		return fmt.Errorf("removing %s would leave fewer than two voters: add a member first", name)
 	}
 	// The two that stay become the only quorum, so both must be there.
-	answers, _ := l.ask(own.Voters(), greetTimeout)
+	answers, _ := l.ask(own.Voters())
 	for _, p := range own.Voters() {
 		if seat.Voter && p.Name != name && p.Name != own.Name && !answers[p.Name].Current(own) {
 			return fmt.Errorf("%s is %w, and the ledger would stop without it", p.Name, ErrLagging)
@@ -72,7 +72,7 @@ func (l *Log) Add(ctx context.Context, p Peer) error {
 	}
 	for {
 		own = l.Standing()
-		if answers, _ := l.ask([]Peer{p}, greetTimeout); answers[p.Name].Current(own) {
+		if answers, _ := l.ask([]Peer{p}); answers[p.Name].Current(own) {
 			return l.await(ctx, func(e *engine) raft.Future { return e.AddVoter(id, address, 0, enqueueTimeout) })
 		}
 		if own.Phase != Leading || !l.sleep(askEvery) {
@@ -130,7 +130,7 @@ func (l *Log) checkNewcomer(own Standing, p Peer) error {
 	if err := own.AddressFree(p, ""); err != nil {
 		return err
 	}
-	answers, errs := l.ask([]Peer{p}, greetTimeout)
+	answers, errs := l.ask([]Peer{p})
 	if err := errs[p.Name]; err != nil {
 		return fmt.Errorf("%s is %w; start it with an empty data folder: %w", p.Name, ErrLagging, err)
 	}
@@ -140,19 +140,19 @@ func (l *Log) checkNewcomer(own Standing, p Peer) error {
 	return nil
 }
 
-// StepDown hands the lead to a member that is up to date.
+// StepDown hands the lead to the fittest member that is up to date, and no less ready than this one.
 func (l *Log) StepDown(ctx context.Context) error {
 	own := l.Standing()
 	if own.Phase != Leading {
 		return ErrNotLeader
 	}
-	answers, _ := l.ask(own.Voters(), greetTimeout)
-	for _, p := range own.Voters() {
-		if answers[p.Name].Current(own) {
-			return l.HandOver(ctx, p)
-		}
+	answers, _ := l.ask(own.Voters())
+	to, found := fittest(slices.DeleteFunc(own.fellowVoters(answers), func(a Standing) bool { return !a.Current(own) || a.Readiness > own.Readiness }))
+	if !found {
+		return fmt.Errorf("every other member is %w", ErrLagging)
 	}
-	return fmt.Errorf("every other member is %w", ErrLagging)
+	seat, _ := own.Seat(to.Name)
+	return l.HandOver(ctx, seat.Peer)
 }
 
 // HandOver passes the lead to one member.

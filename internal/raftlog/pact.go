@@ -24,8 +24,6 @@ import (
 
 const (
 	goneAfter = 30 * time.Second
-	// unreachedAfter is when a member says that it can't reach another. One late answer is not enough.
-	unreachedAfter = 3 * time.Second
 	// A member looks at the others this often, and more often while one is missed.
 	lookEvery, lookCloselyEvery = 500 * time.Millisecond, 200 * time.Millisecond
 )
@@ -48,8 +46,6 @@ type Pacts struct {
 	Holds   Pact     `json:",omitzero"`
 	Voucher *Voucher `json:",omitzero"` // For the keeper of Holds.
 	Keeps   []Pact   `json:",omitzero"`
-	// Unreached has the members that have not answered it for some seconds. Only people go by it.
-	Unreached []string `json:",omitzero"`
 }
 
 // Shuns reports whether the member has pledged to have no dealings with another.
@@ -64,13 +60,12 @@ type pacts struct {
 	mu      sync.Mutex
 	now     Pacts                // Keeps is never changed in place.
 	silent  map[string]time.Time // Since when.
-	failing map[string]time.Time // The same, whether or not they call.
 	called  map[string]bool      // Since the last round of asking.
 	streams map[*stream]string   // Those that carry Raft's messages, with their peers.
 }
 
 func newPacts(self string) *pacts {
-	return &pacts{self: self, silent: map[string]time.Time{}, failing: map[string]time.Time{}, called: map[string]bool{}, streams: map[*stream]string{}}
+	return &pacts{self: self, silent: map[string]time.Time{}, called: map[string]bool{}, streams: map[*stream]string{}}
 }
 
 func (p *pacts) standing() Pacts {
@@ -136,7 +131,6 @@ func (p *pacts) update(now time.Time, own Standing, answers map[string]Standing,
 		holder, answered := answers[k.Holder]
 		return answered && holder.Holds != k || slices.Contains(own.Removed, k.Holder)
 	})
-	p.noteFailuresLocked(now, errs)
 	p.missLocked(now, errs)
 	if p.now.Holds.Absent != p.now.Misses || len(own.Voters()) != MaxMembers {
 		p.now.Holds, p.now.Voucher = Pact{}, nil
@@ -144,18 +138,6 @@ func (p *pacts) update(now time.Time, own Standing, answers map[string]Standing,
 	for name, a := range answers {
 		if own.Votes(name) && own.Votes(p.now.Misses) && len(own.Voters()) == MaxMembers && a.Cluster == own.Cluster && a.Phase != Starting {
 			p.agreeLocked(a)
-		}
-	}
-}
-
-func (p *pacts) noteFailuresLocked(now time.Time, errs map[string]error) {
-	maps.DeleteFunc(p.failing, func(name string, _ time.Time) bool { return errs[name] == nil })
-	p.now.Unreached = nil
-	for _, name := range slices.Sorted(maps.Keys(errs)) {
-		if since, known := p.failing[name]; !known {
-			p.failing[name] = now
-		} else if now.Sub(since) >= unreachedAfter {
-			p.now.Unreached = append(p.now.Unreached, name)
 		}
 	}
 }
@@ -197,7 +179,7 @@ func (p *pacts) agreeLocked(other Standing) {
 
 func (l *Log) keepPacts() {
 	for wait := lookCloselyEvery; l.sleep(wait); {
-		answers, errs := l.ask(l.gate.others(l.Standing()), greetTimeout)
+		answers, errs := l.ask(l.gate.others(l.Standing()))
 		l.pacts.update(time.Now(), l.Standing(), answers, errs)
 		if wait = lookEvery; len(errs) > 0 || len(l.pacts.standing().Keeps) > 0 {
 			wait = lookCloselyEvery

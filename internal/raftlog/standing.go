@@ -108,6 +108,7 @@ type Seat struct {
 // Standing is what a member says of itself, to its peers and to the operator. Even a starting member has one.
 type Standing struct {
 	Name     string
+	Zone     string          `json:",omitzero"`
 	Cluster  grant.ClusterID // Zero on an empty disk.
 	Term     uint64
 	Last     Position
@@ -124,8 +125,14 @@ type Standing struct {
 	Silence  time.Duration // Since then.
 	Applied  uint64        // The index of the last entry that its state reflects.
 	SyncTime time.Duration // The quickest of its last few disk writes.
-	// SyncAsLeader is the SyncTime for which it gave up the lead, if it has lately. A follower's writes can look quicker than they would be.
+	// SyncAsLeader is the CommitTime for which it gave up the lead, if it has lately. A follower can look quicker than it would be.
 	SyncAsLeader time.Duration `json:",omitzero"`
+	// CommitTime is what one commit takes, or would if it led: its own write, and then the round trips and writes of the quickest
+	// quorum. While commits stand still it is for how long.
+	CommitTime time.Duration `json:",omitzero"`
+	Readiness  Readiness     `json:",omitzero"`
+	// Unreached has the members that have not answered it for some seconds, and LosesLarge those that answer only small messages.
+	Unreached, LosesLarge []string `json:",omitzero"`
 }
 
 // Seat returns the named member's seat.
@@ -159,6 +166,19 @@ func (s Standing) Voters() []Peer {
 	return voters
 }
 
+// Quorum returns how many voters make a majority.
+func (s Standing) Quorum() int { return len(s.Voters())/2 + 1 }
+
+// fellowVoters returns the answers of the voters that would deal with this member.
+func (s Standing) fellowVoters(answers map[string]Standing) (voters []Standing) {
+	for _, p := range s.Voters() {
+		if a, answered := answers[p.Name]; answered && a.admits(s.Name, s.Cluster) {
+			voters = append(voters, a)
+		}
+	}
+	return voters
+}
+
 // Votes reports whether the named member has a vote.
 func (s Standing) Votes(name string) bool {
 	seat, _ := s.Seat(name)
@@ -173,6 +193,9 @@ func (s Standing) InTouch() bool {
 // Stalled reports whether its disk hangs, or is as slow as that.
 func (s Standing) Stalled() bool { return s.SyncTime >= stallLimit }
 
+// Late reports whether its commits take, or would take, too long for renewals.
+func (s Standing) Late() bool { return s.CommitTime >= LateCommit }
+
 // Vouches reports whether the keeper of the member's pact could restart on any disk. That also takes the entries that
 // the voucher names: without them, nobody could lead a keeper that has lost its own.
 func (s Standing) Vouches() bool { return s.Voucher != nil && s.Last.compare(s.Voucher.Last) >= 0 }
@@ -183,8 +206,10 @@ const maxLag = 2 * maxAppend
 // Current reports whether s keeps up with a leader whose standing was read just before.
 func (s Standing) Current(leader Standing) bool {
 	return s.Phase == Following && s.InTouch() && s.Cluster == leader.Cluster && s.Last.Term == leader.Term &&
-		s.SyncTime < stallLimit && s.Applied+maxLag >= leader.Applied
+		!s.Stalled() && !s.lags(leader)
 }
+
+func (s Standing) lags(leader Standing) bool { return s.Applied+maxLag < leader.Applied }
 
 func seatsOf(c raft.Configuration) []Seat {
 	seats := make([]Seat, len(c.Servers))

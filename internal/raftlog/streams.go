@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -18,12 +20,14 @@ import (
 )
 
 // ALPN names the members' own protocol in a TLS handshake. A connection starts with a JSON greeting, answered by a
-// JSON [Standing]; the library's messages follow if the greeting asks for them.
+// JSON [Standing]; the library's messages follow if the greeting asks for them, and otherwise more greetings may.
 const ALPN = "sublet-raft/1"
 
 const (
 	maxGreeting  = 64 << 10 // Bytes, either way.
 	greetTimeout = time.Second
+	idleTimeout  = time.Minute // Between the greetings of one connection.
+	jumboFrame   = 9216        // Bytes. A message of this size fills a packet on any Ethernet.
 )
 
 type greeting struct {
@@ -32,6 +36,14 @@ type greeting struct {
 	Replicate bool
 	Starting  bool   // It has yet to pass its gate.
 	Address   string `json:",omitzero"` // Its own, as its settings have it.
+	Large     bool   `json:",omitzero"` // It is padded to fill a packet, and so is its answer.
+}
+
+// reply is the answer to a greeting, with the connection that it came on.
+type reply struct {
+	Standing
+	conn      *stream
+	roundTrip time.Duration
 }
 
 // admits reports whether a member may exchange Raft's messages with the named one. Both ends check it.
@@ -39,11 +51,15 @@ func (s Standing) admits(name string, cluster grant.ClusterID) bool {
 	return s.Phase != Starting && s.Phase != Stopped && s.Cluster == cluster && !slices.Contains(s.Removed, name)
 }
 
-func send(to io.Writer, message any) error {
+func send(to io.Writer, message any, large bool) error {
 	text, err := json.Marshal(message) // With no newline, which the reader would leave in the stream.
-	if err == nil {
-		_, err = to.Write(text)
+	if err != nil {
+		return err
 	}
+	if large {
+		text = append(bytes.Repeat([]byte{' '}, jumboFrame), text...)
+	}
+	_, err = to.Write(text)
 	return err
 }
 
@@ -95,16 +111,18 @@ func (l *Log) Serve(conn *tls.Conn) {
 		return
 	}
 	var hello greeting
-	if s.SetDeadline(time.Now().Add(greetTimeout)) != nil || receive(s, &hello) != nil {
-		return
+	var own Standing
+	for wait := greetTimeout; !hello.Replicate; wait = idleTimeout {
+		hello = greeting{}
+		if s.SetDeadline(time.Now().Add(wait)) != nil || receive(s, &hello) != nil {
+			return
+		}
+		own = l.answer(hello)
+		if send(s, own, hello.Large) != nil {
+			return
+		}
 	}
-	l.pacts.heardFrom(hello.From)
-	own := l.Standing()
-	if hello.Starting {
-		l.gate.sawStart(hello.From, own)
-		l.noteStart(Peer{hello.From, hello.Address}, own)
-	}
-	if send(s, own) != nil || !hello.Replicate || !own.admits(hello.From, hello.Cluster) || s.SetDeadline(time.Time{}) != nil {
+	if !own.admits(hello.From, hello.Cluster) || s.SetDeadline(time.Time{}) != nil {
 		return
 	}
 	if !l.pacts.admit(s, hello.From) {
@@ -117,26 +135,36 @@ func (l *Log) Serve(conn *tls.Conn) {
 	}
 }
 
-// greet opens a connection to a peer, and returns the peer's standing.
-func (l *Log) greet(ctx context.Context, p Peer, replicate bool) (s *stream, answer Standing, err error) {
-	err = l.options.Moves.try(l.address(p), func(address string) error {
-		s, answer, err = l.greetAt(ctx, Peer{p.Name, address}, replicate)
-		return err
-	})
-	return s, answer, err
+func (l *Log) answer(hello greeting) Standing {
+	l.pacts.heardFrom(hello.From)
+	own := l.Standing()
+	if hello.Starting {
+		l.gate.sawStart(hello.From, own)
+		l.noteStart(Peer{hello.From, hello.Address}, own)
+	}
+	return own
 }
 
-func (l *Log) greetAt(ctx context.Context, p Peer, replicate bool) (*stream, Standing, error) {
-	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
-	defer cancel()
-	conn, err := l.options.Credentials.DialRole(ctx, l.options.Dial, l.options.Role, p.Address, ALPN)
-	if err != nil {
-		return nil, Standing{}, err
-	}
-	s := l.newStream(conn)
-	stop := context.AfterFunc(ctx, s.close)
+// greet opens a connection to a peer, and returns the peer's standing.
+func (l *Log) greet(ctx context.Context, p Peer, hello greeting) (r reply, err error) {
+	err = l.options.Moves.try(l.address(p), func(address string) error {
+		conn, err := l.options.Credentials.DialRole(ctx, l.options.Dial, l.options.Role, address, ALPN)
+		if err == nil {
+			r, err = l.exchange(ctx, l.newStream(conn), Peer{p.Name, address}, hello)
+		}
+		return err
+	})
+	return r, err
+}
+
+// exchange signs a greeting, sends it and reads the answer. It closes the connection if that fails.
+func (l *Log) exchange(ctx context.Context, s *stream, p Peer, hello greeting) (reply, error) {
+	hello.From, hello.Address = l.options.Name, l.address(Peer{Name: l.options.Name})
+	hello.Cluster, hello.Starting = l.disk.standing().Cluster, l.engine.Load() == nil
+	stop, began := context.AfterFunc(ctx, s.close), time.Now()
 	var answer Standing
-	if err = send(s, greeting{l.options.Name, l.disk.standing().Cluster, replicate, l.engine.Load() == nil, l.address(Peer{Name: l.options.Name})}); err == nil {
+	err := send(s, hello, hello.Large)
+	if err == nil {
 		err = receive(s, &answer)
 	}
 	if !stop() {
@@ -147,9 +175,27 @@ func (l *Log) greetAt(ctx context.Context, p Peer, replicate bool) (*stream, Sta
 	}
 	if err != nil {
 		s.close()
-		return nil, Standing{}, err
+		return reply{}, err
 	}
-	return s, answer, nil
+	return reply{answer, s, time.Since(began)}, nil
+}
+
+// question asks one peer for its standing, on an idle connection if that still works, and records how it went.
+func (l *Log) question(ctx context.Context, p Peer, kind probe, hello greeting) (Standing, error) {
+	askedAt, r, err := time.Now(), reply{}, net.ErrClosed
+	if idle := l.links.take(p.Name, kind); idle != nil {
+		r, err = l.exchange(ctx, idle, p, hello)
+	}
+	if err != nil {
+		r, err = l.greet(ctx, p, hello)
+	}
+	if err != nil {
+		err = cmp.Or(ctx.Err(), err)
+		l.links.failed(p.Name, kind, askedAt, err)
+		return Standing{}, err
+	}
+	l.links.answered(kind, askedAt, r)
+	return r.Standing, nil
 }
 
 // address lets the settings override the log, so that a member can move without a quorum.
@@ -163,7 +209,11 @@ func (l *Log) address(p Peer) string {
 }
 
 // ask asks peers for their standings, all at once.
-func (l *Log) ask(peers []Peer, timeout time.Duration) (map[string]Standing, map[string]error) {
+func (l *Log) ask(peers []Peer) (map[string]Standing, map[string]error) {
+	return l.askWith(plain, greeting{}, peers, greetTimeout)
+}
+
+func (l *Log) askWith(kind probe, hello greeting, peers []Peer, timeout time.Duration) (map[string]Standing, map[string]error) {
 	ctx, cancel := context.WithTimeout(l.ctx, timeout)
 	defer cancel()
 	answers, errs := map[string]Standing{}, map[string]error{}
@@ -174,14 +224,13 @@ func (l *Log) ask(peers []Peer, timeout time.Duration) (map[string]Standing, map
 			continue
 		}
 		asking.Go(func() {
-			s, answer, err := l.greet(ctx, p, false)
+			answer, err := l.question(ctx, p, kind, hello)
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
 				errs[p.Name] = err
 				return
 			}
-			s.close()
 			answers[p.Name] = answer
 		})
 	}
@@ -200,10 +249,13 @@ func (s streams) Dial(target raft.ServerAddress, _ time.Duration) (net.Conn, err
 	if err := p.UnmarshalText([]byte(target)); err != nil {
 		return nil, err
 	}
-	conn, answer, err := s.greet(s.ctx, p, true)
+	ctx, cancel := context.WithTimeout(s.ctx, greetTimeout)
+	defer cancel()
+	answer, err := s.greet(ctx, p, greeting{Replicate: true})
 	if err != nil {
 		return nil, err
 	}
+	conn := answer.conn
 	if !answer.admits(s.options.Name, s.disk.standing().Cluster) {
 		conn.close()
 		return nil, fmt.Errorf("%v is %s, in cluster %016x", p, answer.Phase, uint64(answer.Cluster))

@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -18,19 +17,13 @@ const (
 	leastSuspicion, mostSuspicion = 400 * time.Millisecond, electionTimeout
 	// suspectAfter is the silence after which a member no longer counts as in touch.
 	suspectAfter = 700 * time.Millisecond
-	pollTimeout  = 200 * time.Millisecond
-	// slowSync is how long a leader's writes may take before it looks for a member with a better disk.
-	slowSync = 100 * time.Millisecond
-	// yieldCounts is how long a disk is judged by the writes for which its member gave up the lead. A load that slows
-	// whichever disk leads would otherwise send the lead round for ever.
-	yieldCounts = time.Hour
+	// answerLife is how long an election goes by an answer.
+	answerLife = 200 * time.Millisecond
+	// holdBackFor is how long a member leaves an election to those that would lead better. They may be unable to win it.
+	holdBackFor = 3 * time.Second
 )
 
-// yield is a handover for a slow disk.
-type yield struct {
-	at       time.Time
-	syncTime time.Duration
-}
+var errOutdone = errors.New("another member would lead better")
 
 // watchLeader starts an election as soon as a quorum misses the leader. The library waits for one to three timeouts
 // on each follower, so a timeout that is short enough after a crash deposes leaders that are only busy. A crash can be
@@ -39,86 +32,84 @@ func (l *Log) watchLeader(e *engine) {
 	var tried uint64 // One try a term; the library's timers take over from there.
 	for l.sleep(watchEvery) {
 		own := l.Standing()
-		if own.Phase == Leading || own.Silence < askAfter {
+		if own.Phase == Leading {
+			e.transport.led(own.Term)
+		}
+		if own.Silence < askAfter {
 			continue
 		}
-		others := l.gate.others(own)
-		answers, errs := l.ask(others, pollTimeout)
-		if saysRemoved(own, answers) {
+		l.askAround(own)
+		own = l.Standing()
+		answers := l.links.answersWithin(min(answerLife, own.Silence-askAfter))
+		if saysRemoved(own, l.links.answersWithin(greetTimeout)) {
 			l.stop(ErrRemoved)
 			return
 		}
-		patience := askAfter
-		if errors.Is(errs[own.Leader], context.DeadlineExceeded) {
-			patience = e.transport.suspicion()
-			// Another round would wait for the leader again, and so end too late.
-			if left := patience - l.Standing().Silence; left > 0 && left < pollTimeout+watchEvery && l.sleep(left) {
-				answers, _ = l.ask(slices.DeleteFunc(others, func(p Peer) bool { return p.Name == own.Leader }), pollTimeout)
-			}
-		}
-		own = l.Standing()
 		_, led, _ := e.transport.lastLeader()
-		if own.Term == led && own.Term != tried && e.State() == raft.Follower && succeeds(own, answers, patience) {
+		patience, alive := l.patienceWith(own.Leader, e.transport.suspicion(), answers)
+		if !alive && own.Term == led && own.Term != tried && e.State() == raft.Follower && succeeds(own, answers, patience) {
 			tried = own.Term
 			header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}
 			e.transport.deliver(unanswered(&raft.TimeoutNowRequest{RPCHeader: header}))
 		} else if own.Silence > 2*suspectAfter {
-			l.sleep(pollTimeout)
+			l.sleep(answerLife / 2)
 		}
 	}
 }
 
-// succeeds reports whether own should campaign now: a quorum misses the leader, and own has its best log.
+// askAround does not wait for slow answers, which are recorded when they come. The next round then takes other connections,
+// so a leader that lives is heard although some packets are lost.
+func (l *Log) askAround(own Standing) {
+	done := make(chan struct{})
+	l.workers.Go(func() {
+		defer close(done)
+		l.ask(l.gate.others(own))
+	})
+	select {
+	case <-done:
+	case <-time.After(2 * watchEvery):
+	}
+}
+
+// patienceWith returns the silence after which a leader is replaced, and whether it has said within that time that it leads.
+func (l *Log) patienceWith(leader string, suspicion time.Duration, answers map[string]Standing) (_ time.Duration, alive bool) {
+	if a, answered := answers[leader]; answered || leader == "" || l.links.refuses(leader) {
+		return askAfter, a.working()
+	}
+	return suspicion, l.links.answersWithin(suspicion)[leader].working()
+}
+
+func (s Standing) working() bool { return s.Phase == Leading && !s.Stalled() }
+
+// succeeds reports whether own should campaign now: a quorum misses the leader, and own is the fittest that it would elect.
 func succeeds(own Standing, answers map[string]Standing, patience time.Duration) bool {
-	if own.Phase != Following || !own.Votes(own.Name) || own.Silence < patience {
+	voters := append(own.fellowVoters(answers), own)
+	if !own.Votes(own.Name) || own.Silence < patience || slices.ContainsFunc(voters, func(v Standing) bool { return v.working() || v.Term > own.Term }) {
 		return false
 	}
-	votes := 1
-	for name, a := range answers {
-		switch {
-		case !own.Votes(name) || !a.admits(own.Name, own.Cluster):
-		case a.Phase == Leading && a.SyncTime < stallLimit, a.Term > own.Term:
-			return false
-		case a.Silence < patience*3/4: // It may have heard the leader's last word a little later.
-		case cmp.Or(a.Last.compare(own.Last), cmp.Compare(own.Name, name)) > 0:
-			return false
-		default:
-			votes++
-		}
+	isQuorum := func(holds func(Standing) bool) bool {
+		return len(slices.DeleteFunc(slices.Clone(voters), func(v Standing) bool { return !holds(v) })) >= own.Quorum()
 	}
-	return 2*votes > len(own.Voters())
+	electable := slices.DeleteFunc(slices.Clone(voters), func(c Standing) bool {
+		return c.Phase != Following || !isQuorum(func(v Standing) bool { return v.Last.compare(c.Last) <= 0 })
+	})
+	best, _ := fittest(electable)
+	// Another may have heard the leader's last word a little later.
+	return best.Name == own.Name && isQuorum(func(v Standing) bool { return v.Silence >= patience*3/4 })
 }
 
-// watchDisk keeps a slow disk from slowing the cluster. The library's leader syncs each entry before it sends it, so
-// a leader with a slow disk hands over to a member with a quick one. And an election takes a candidate and a voter
-// up to six writes in a row, so its timeout grows to fit them.
-func (l *Log) watchDisk(e *engine) {
-	for l.sleep(electionTimeout / 2) {
-		own := l.Standing()
-		l.reload(e, func(c *raft.ReloadableConfig) {
-			c.ElectionTimeout = electionTimeout + 6*min(l.disk.slowestWrite(), stallLimit)
-		})
-		if own.Phase != Leading || own.SyncTime < slowSync {
-			continue
-		}
-		answers, _ := l.ask(own.Voters(), pollTimeout)
-		for _, p := range own.Voters() {
-			if a := answers[p.Name]; a.Current(own) && max(a.SyncTime, a.SyncAsLeader) < own.SyncTime/4 {
-				l.yielded.Store(&yield{time.Now(), own.SyncTime})
-				err := l.HandOver(l.ctx, p)
-				l.options.Logger.Warn("handing over the lead, as this disk is slow", "to", p.Name, "sync", own.SyncTime, "error", err)
-				break
-			}
-		}
+// fittest returns, of the members that none outdoes, the one with the best log and then the first name.
+func fittest(members []Standing) (_ Standing, found bool) {
+	unbeaten := slices.DeleteFunc(slices.Clone(members), func(m Standing) bool { return m.outdoneBy(members) })
+	if len(unbeaten) == 0 {
+		return Standing{}, false
 	}
+	return slices.MaxFunc(unbeaten, func(a, b Standing) int { return cmp.Or(a.Last.compare(b.Last), cmp.Compare(b.Name, a.Name)) }), true
 }
 
-func (l *Log) reload(e *engine, change func(*raft.ReloadableConfig)) {
-	e.reloading.Lock()
-	defer e.reloading.Unlock()
-	config := e.ReloadableConfig()
-	change(&config)
-	if err := e.ReloadConfig(config); err != nil {
-		l.stop(err)
-	}
+// holdsBack reports whether this member should let the library's election timer pass.
+func (l *Log) holdsBack() bool {
+	own := l.Standing()
+	rivals := slices.DeleteFunc(own.fellowVoters(l.links.answersWithin(greetTimeout)), func(a Standing) bool { return a.Phase != Following })
+	return own.Silence < holdBackFor && own.outdoneBy(rivals)
 }

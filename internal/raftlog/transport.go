@@ -102,7 +102,7 @@ func (t *transport) allowed(command any) bool {
 	case *raft.RequestPreVoteRequest:
 		return t.log.gate.mayVote(c.Term, Position{c.LastLogTerm, c.LastLogIndex})
 	case *raft.TimeoutNowRequest:
-		return caughtUp
+		return caughtUp && t.log.options.Readiness() != Loading
 	case *raft.AppendEntriesRequest:
 		t.heard(c)
 		trimToSnapshot(c, t.log.disk.snapshotIndex())
@@ -158,6 +158,15 @@ func (t *transport) heard(from *raft.AppendEntriesRequest) {
 	}
 }
 
+// led notes that this member leads, so that its silence counts from when it stops.
+func (t *transport) led(term uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if term > t.term || t.leader == "" {
+		t.leader, t.term, t.heardAt = "", term, time.Now()
+	}
+}
+
 // suspicion returns the silence after which a leader that may only be slow is replaced.
 func (t *transport) suspicion() time.Duration {
 	t.mu.Lock()
@@ -191,7 +200,9 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress,
 	}
 	for {
 		var err error
-		switch {
+		switch e := t.log.engine.Load(); {
+		case e != nil && e.resigned.Load() == request.Term:
+			return ErrNotLeader
 		case t.log.disk.stalled():
 			err = errStalled
 		case size < bulky:
@@ -261,6 +272,9 @@ func (t *transport) awaitPeer(id raft.ServerID, address raft.ServerAddress, term
 func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress,
 	request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse,
 ) error {
+	if t.log.holdsBack() {
+		return errOutdone
+	}
 	return t.canvass(func() error { return t.ballots.RequestPreVote(id, route(id, address), request, response) })
 }
 

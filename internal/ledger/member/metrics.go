@@ -25,17 +25,13 @@ func (m *Member) Collectors() []prometheus.Collector {
 	all := []prometheus.Collector{
 		gauge("in_touch", "1 while this member leads, or is in touch with a leader.", nil,
 			func(s raftlog.Standing) float64 { return one(s.InTouch()) }),
-		gauge("voters", "Members that vote, as this one knows.", nil, func(s raftlog.Standing) float64 { return float64(len(s.Voters())) }),
-		gauge("term", "The Raft term, which rises with each election.", nil, func(s raftlog.Standing) float64 { return float64(s.Term) }),
 		gauge("applied_index", "The last entry that this member has applied.", nil, func(s raftlog.Standing) float64 { return float64(s.Applied) }),
-		gauge("write_seconds", "The quickest of the last four writes to the disk, or the age of one that hangs.", nil,
-			func(s raftlog.Standing) float64 { return s.SyncTime.Seconds() }),
 	}
 	for _, phase := range []raftlog.Phase{raftlog.Starting, raftlog.CatchingUp, raftlog.Following, raftlog.Leading} {
 		all = append(all, gauge("phase", "1 for what this member is doing.", prometheus.Labels{"phase": string(phase)},
 			func(s raftlog.Standing) float64 { return one(s.Phase == phase) }))
 	}
-	return all
+	return append(all, raftlog.Collectors("ledger", m.Standing)...)
 }
 
 func one(is bool) float64 {

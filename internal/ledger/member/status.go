@@ -1,12 +1,12 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"sublet.example/sublet/internal/raftlog"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
@@ -140,21 +140,27 @@ func (s Status) trouble(name, leaving string) string {
 	if err := s.Answers(name); err != nil {
 		return err.Error()
 	}
-	leader, led := s.Leader()
 	switch r := s.find(name); {
 	case r.Standing.Waiting != "":
 		return fmt.Sprintf("%s is %s: %s", name, r.Standing.Phase, r.Standing.Waiting)
 	case slices.ContainsFunc(s, func(o Report) bool { return o.Standing.Shuns(name) }):
 		return name + " has only just come back"
 	case r.Standing.Stalled():
-		return fmt.Sprintf("a write to the disk of %s takes %v or more", name, r.Standing.SyncTime.Round(time.Second))
-	case led && name != leader.Name && !r.Standing.Current(leader):
-		return name + " is not keeping up with the leader"
+		return r.Standing.Slowness(name)
 	}
-	for _, other := range s.find(name).Standing.Unreached {
+	own := s.find(name).Standing
+	for _, other := range own.Unreached {
 		if other != leaving && s.Answers(other) == nil {
 			return fmt.Sprintf("%s can't reach %s", name, other)
 		}
+	}
+	for _, other := range own.LosesLarge {
+		if other != leaving {
+			return raftlog.LosesLargePackets(name, other)
+		}
+	}
+	if leader, led := s.Leader(); led && name != leader.Name && !own.Current(leader) {
+		return name + " is not keeping up with the leader"
 	}
 	return ""
 }
@@ -163,7 +169,7 @@ func (s Status) trouble(name, leaving string) string {
 func (s Status) Problems() []string {
 	var problems []string
 	for _, r := range s {
-		if trouble := s.trouble(r.Peer.Name, ""); trouble != "" {
+		if trouble := cmp.Or(s.trouble(r.Peer.Name, ""), r.Standing.Slowness(r.Peer.Name)); trouble != "" {
 			problems = append(problems, trouble)
 		}
 	}

@@ -168,6 +168,9 @@ func (r *Remote) CurrentReplicas(ctx context.Context) ([]*pb.GetReplicaResponse,
 				reply.Problem = "it can't reach " + other.GetName()
 			}
 		}
+		if lossy := reply.GetLosesLarge(); len(lossy) > 0 { // It is the cause of any other problem.
+			reply.Problem = raftlog.LosesLargePackets(reply.GetName(), lossy[0])
+		}
 	}
 	return replies, errs
 }

@@ -9,6 +9,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/store"
+	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -67,6 +68,9 @@ func (s *Scheduler) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	s.collectUsage(out)
+	for _, c := range raftlog.Collectors("scheduler", s.logStanding) {
+		c.Collect(out)
+	}
 }
 
 // collectUsage is the same on every replica, so no counter falls when another leads.

@@ -34,6 +34,7 @@ type replica struct {
 	// compared is the first session that has seen this queue since the process started, or zero. No folder is put back under a running one.
 	compared atomic.Uint64
 	term     func() uint64 // Raft's present one. Optional.
+	loaded   atomic.Bool   // It has a Core, or a term has.
 
 	swapping sync.RWMutex // Held to replace or close store, and shared by those who read it beside the log.
 	store    *store.Store // Nil while it is being replaced, and once closed.
@@ -151,6 +152,7 @@ func (r *replica) replace(least *pb.Head) error {
 		return r.options.damaged(fmt.Errorf("its database has %d of at least %d changes", r.head.Load().GetSequence(), least.GetSequence()))
 	}
 	r.warm = nil
+	r.loaded.Store(false)
 	dir := r.options.path(databaseFolder)
 	if err := errors.Join(r.swap(nil), discard(dir), os.RemoveAll(r.options.path(copiedFile))); err != nil {
 		return err
@@ -225,6 +227,7 @@ func (r *replica) warmUp() (err error) {
 		return r.options.damaged(err)
 	}
 	gctune.Limit(r.warm.MemoryLimit())
+	r.loaded.Store(true)
 	return nil
 }
 
@@ -239,10 +242,12 @@ func (r *replica) lend() (*queue.Core, *pb.Head) {
 
 // takeBack follows a term. Its Core may hold changes that were never committed, so a new one is read from the store.
 func (r *replica) takeBack() error {
+	r.loaded.Store(false)
 	debug.FreeOSMemory() // So that the process never holds both.
 	r.applying.Lock()
 	defer r.applying.Unlock()
 	if r.warm != nil || r.store == nil {
+		r.loaded.Store(r.warm != nil)
 		return nil
 	}
 	return r.warmUp()

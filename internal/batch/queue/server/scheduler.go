@@ -49,6 +49,7 @@ type Options struct {
 	// Replicas lists three schedulers, with the addresses of their APIs, and Name says which this is. Empty means that it is alone.
 	Replicas []raftlog.Peer
 	Name     string
+	Zone     string          // Optional: where it runs.
 	DialPeer client.DialFunc // Optional.
 
 	Listener    net.Listener     // For the API. Optional for a lone scheduler. Run closes it.
@@ -69,16 +70,8 @@ type Options struct {
 
 // Check says what is wrong with the options, if anything.
 func (o Options) Check() error {
-	switch {
-	case len(o.Replicas) == 0:
-	case len(o.Replicas) != raftlog.MaxMembers:
-		return fmt.Errorf("replicas: want three or none, got %d", len(o.Replicas))
-	case o.Client.Standby:
-		return errors.New("standby: replicas choose their own leader, so leave it off")
-	default:
-		if err := raftlog.ValidateMembers(o.Name, o.Replicas); err != nil {
-			return fmt.Errorf("replicas: %w", err)
-		}
+	if err := o.checkReplicas(); err != nil {
+		return err
 	}
 	return o.Client.Check()
 }
@@ -119,7 +112,7 @@ func New(o Options) (*Scheduler, error) {
 	s.inputs = upstream.Present(s, &s.options.Client, client.NewInputs)
 	s.life, s.stop = context.WithCancelCause(context.Background())
 	s.replica = &replica{ctx: s.life, options: &s.options, fetch: func(least *pb.Head, dir string) error { return s.fetch(s.life, least, dir) }}
-	s.replica.fail, s.replica.term = s.fail, s.raftTerm
+	s.replica.fail, s.replica.term = s.fail, func() uint64 { return s.logStanding().Term }
 	if o.Listener != nil {
 		s.peerClient = client.HTTPClient(o.Credentials.ClientTLSFor(pki.Scheduler), o.DialPeer)
 		var err error
@@ -145,21 +138,11 @@ func (s *Scheduler) open() (err error) {
 	if err := s.replica.open(); err != nil {
 		return err
 	}
-	log, err := raftlog.Open(raftlog.Options{
-		Name: o.Name, Dir: o.path(logFolder), Members: o.Replicas, Credentials: o.Credentials, Role: pki.Scheduler, Dial: o.DialPeer, Logger: o.Logger,
-		MaxAppend: maxProposals / 2, BeforeSync: o.beforeSync, KeepForJoiner: s.keepForCopy, Moves: &s.moves,
-	}, s.replica)
+	log, err := raftlog.Open(s.logOptions(), s.replica)
 	if s.log.Store(log); err == nil && log.Standing().Cluster == 0 && (o.alone() || s.replica.head.Load().GetSequence() > 0) {
 		return o.damaged(errors.New("its log is empty"))
 	}
 	return s.explain(err)
-}
-
-func (s *Scheduler) raftTerm() uint64 {
-	if log := s.log.Load(); log != nil {
-		return log.Standing().Term
-	}
-	return 0
 }
 
 // explain gives an error of the log the advice that suits a scheduler.
@@ -210,8 +193,6 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	}
 	if !s.options.alone() {
 		g.Go(func() error { s.foundIfFirst(running); return nil })
-		g.Go(func() error { s.yieldIfCutOff(running); return nil })
-		g.Go(func() error { s.resignIfHung(running); return nil })
 	}
 	err := g.Wait()
 	if err = cmp.Or(context.Cause(s.life), err); errors.Is(err, context.Cause(ctx)) {
@@ -243,7 +224,10 @@ func (s *Scheduler) runTerms(ctx context.Context) error {
 			return err
 		}
 		s.options.Logger.Warn("this scheduler is now a standby", "cause", err)
-		if err := cmp.Or(s.explain(s.log.Load().Err()), s.rewarm(ctx)); err != nil {
+		if err := s.log.Load().Err(); err != nil {
+			return s.explain(err)
+		}
+		if err := s.replica.takeBack(); err != nil {
 			return err
 		}
 	}

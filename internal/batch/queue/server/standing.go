@@ -1,16 +1,11 @@
 package server
 
 import (
-	"context"
-	"fmt"
-	"sync"
 	"time"
 
-	"sublet.example/sublet/internal/batch/upstream"
 	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
-	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
 )
 
 // cutOffAfter is the silence of every broker after which a scheduler counts as cut off from them. It is past a sudden delay
@@ -19,83 +14,54 @@ const cutOffAfter = 5 * time.Second
 
 // standing says how this replica is doing.
 func (s *Scheduler) standing() *pb.GetReplicaResponse {
-	heardAt := mono.Time(s.heardAt.Load())
 	reply := &pb.GetReplicaResponse{
-		Name: s.options.Name, Phase: string(raftlog.Starting), Problem: "another scheduler has its folder",
-		Changes: s.replica.head.Load().GetSequence(), ReachesBrokers: heardAt != 0 && mono.Now().Sub(heardAt) < cutOffAfter,
+		Name: s.options.Name, Zone: s.options.Zone, Phase: string(raftlog.Starting), Problem: "another scheduler has its folder",
+		Changes: s.replica.head.Load().GetSequence(), ReachesBrokers: s.reachesBrokers(),
 	}
 	log := s.log.Load()
 	if log == nil {
 		return reply
 	}
 	own := log.Standing()
-	reply.Unreached = own.Unreached
+	reply.Unreached, reply.LosesLarge = own.Unreached, own.LosesLarge
+	for _, p := range own.Voters() {
+		reply.Voters = append(reply.Voters, p.Name)
+	}
+	slowness := own.Slowness(own.Name)
 	switch reply.Phase, reply.Problem = string(own.Phase), own.Waiting; {
 	case own.Waiting != "":
 	case s.replica.head.Load().GetGroup() == 0:
 		reply.Problem = "it is copying the queue"
-	case own.Stalled():
-		reply.Problem = fmt.Sprintf("a write to its disk takes %v or more", own.SyncTime.Round(time.Second))
+	case own.Readiness == raftlog.Loading:
+		reply.Problem = "it is reading the queue"
+	case slowness != "":
+		reply.Problem = slowness
 	case !own.InTouch():
 		reply.Problem = "it hears no leader"
 	}
 	return reply
 }
 
-// yieldIfCutOff hands the lead on when this scheduler can't reach the brokers and another can. Raft alone would keep
-// a leader whose peers hear it, while the pool's grants ran out.
-func (s *Scheduler) yieldIfCutOff(ctx context.Context) {
-	for mono.Sleep(ctx, upstream.AskEvery/2) == nil {
-		if s.term.Load() == nil || s.standing().GetReachesBrokers() {
-			continue
-		}
-		for _, peer := range s.peers() {
-			asking, cancel := context.WithTimeout(ctx, upstream.AskEvery)
-			reply, err := s.standingOf(asking, peer)
-			if err == nil && reply.GetReachesBrokers() && reply.GetProblem() == "" {
-				err = s.log.Load().HandOver(asking, peer)
-				s.options.Logger.Warn("handing over the lead, as no broker answers this scheduler", "to", peer.Name, "error", err)
-			}
-			if cancel(); s.log.Load().Lead() == 0 {
-				break
-			}
-		}
+func (s *Scheduler) reachesBrokers() bool {
+	heardAt := mono.Time(s.heardAt.Load())
+	return heardAt != 0 && mono.Now().Sub(heardAt) < cutOffAfter
+}
+
+// readiness tells the log how well this scheduler would lead. Raft alone would keep a leader whose peers hear it, while
+// it read a long queue or could reach no broker, and the pool's grants ran out.
+func (s *Scheduler) readiness() raftlog.Readiness {
+	switch {
+	case !s.replica.loaded.Load():
+		return raftlog.Loading
+	case !s.reachesBrokers():
+		return raftlog.CutOff
 	}
+	return raftlog.Ready
 }
 
-func (s *Scheduler) standingOf(ctx context.Context, peer raftlog.Peer) (*pb.GetReplicaResponse, error) {
-	return schedulerv1connect.NewQueueServiceClient(s.peerClient, "https://"+s.moves.Proven(peer.Address)).GetReplica(ctx, &pb.GetReplicaRequest{})
-}
-
-// resignIfHung ends the term of a leader whose disk hangs, once another leads. Raft is stuck in the write, so it would
-// never hear of that, and the term could take the pool from its successor. While no other leads, it keeps the grants alive.
-func (s *Scheduler) resignIfHung(ctx context.Context) {
-	for mono.Sleep(ctx, upstream.AskEvery/2) == nil {
-		t := s.term.Load()
-		if t == nil || t.ctx.Err() != nil || !s.log.Load().Standing().Stalled() {
-			continue
-		}
-		for _, peer := range s.peers() {
-			asking, cancel := context.WithTimeout(ctx, upstream.AskEvery)
-			reply, err := s.standingOf(asking, peer)
-			if cancel(); err == nil && reply.GetPhase() == string(raftlog.Leading) && reply.GetProblem() == "" {
-				t.end(fmt.Errorf("%w: %s took over while this disk hung", errDeposed, peer.Name))
-			}
-		}
+func (s *Scheduler) logStanding() raftlog.Standing {
+	if log := s.log.Load(); log != nil {
+		return log.Standing()
 	}
-}
-
-// rewarm follows a term. A long queue takes seconds to read, so if this scheduler is elected meanwhile, it passes the
-// lead to one that is warm.
-func (s *Scheduler) rewarm(ctx context.Context) error {
-	ctx, done := context.WithCancel(ctx)
-	var yielding sync.WaitGroup
-	defer yielding.Wait()
-	defer done()
-	yielding.Go(func() {
-		for mono.Sleep(ctx, 5*retryEvery) == nil {
-			_ = s.log.Load().StepDown(ctx) // Most often it does not lead.
-		}
-	})
-	return s.replica.takeBack()
+	return raftlog.Standing{}
 }

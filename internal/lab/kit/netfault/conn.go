@@ -37,7 +37,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		n, err := c.Conn.Read(p)
 		now := c.gate.conditions()
 		local := errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, net.ErrClosed)
-		if local || !now.Deaf && now.Delay == 0 {
+		if local || !now.Deaf && now.Delay == 0 && !now.spoils() {
 			return n, err
 		}
 		c.queueReads(p[:n])
@@ -50,7 +50,7 @@ func (c *conn) Notify(f func()) bool { return c.in.Load() == nil && netpoll.Noti
 
 func (c *conn) Write(p []byte) (int, error) {
 	if c.out.Load() == nil {
-		if !c.gate.conditions().Mute {
+		if now := c.gate.conditions(); !now.Mute && !now.spoils() {
 			return c.Conn.Write(p)
 		}
 		c.mu.Lock()
@@ -71,7 +71,7 @@ func (c *conn) queueReads(first []byte) {
 	if c.isClosed() {
 		near.Close()
 	}
-	q := newQueue(c.gate, hears, func(now Conditions) time.Duration { return now.Delay }, c.closed)
+	q := newQueue(c.gate, hears, func(now Conditions) time.Duration { return now.Delay + now.resending(resendAfter) }, c.closed)
 	q.put(first)
 	go q.fill(c.Conn)
 	go q.drain(far)
@@ -89,7 +89,7 @@ func (c *conn) queueWritesLocked() {
 		near.Close()
 	}
 	// What was written is sent even after Close, as a kernel would, so this queue is never cancelled.
-	q := newQueue(c.gate, speaks, func(Conditions) time.Duration { return 0 }, nil)
+	q := newQueue(c.gate, speaks, func(now Conditions) time.Duration { return now.resending(resendAfter) }, nil)
 	go q.fill(far)
 	go func() {
 		if !q.drain(writeOnly{c.Conn}) {

@@ -6,6 +6,7 @@ package netfault
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -19,7 +20,28 @@ type Conditions struct {
 	Deaf  bool          // Nothing reaches it.
 	Mute  bool          // Nothing leaves it.
 	Delay time.Duration // What is sent to it arrives this late.
+	// Largest, if set, is the most bytes that pass in one piece, either way. More block all that follows on their
+	// connection, as TCP sends a packet that is over the MTU again and again.
+	Largest int
+	// Loss is the share of packets that are lost, either way. It must be under 1.
+	Loss float64
 }
+
+// TCP's first waits, on Linux, before it sends data or a SYN again.
+const resendAfter, redialAfter = 200 * time.Millisecond, time.Second
+
+// resending draws how long losses hold up one packet. The wait doubles with each.
+func (c Conditions) resending(wait time.Duration) (total time.Duration) {
+	for ; c.Loss > 0 && rand.Float64() < c.Loss && wait < time.Minute; wait *= 2 {
+		total += wait
+	}
+	return total
+}
+
+// spoils reports whether the conditions can hold up traffic in both directions.
+func (c Conditions) spoils() bool { return c.Largest > 0 || c.Loss > 0 }
+
+func (c Conditions) carries(size int) bool { return c.Largest == 0 || size <= c.Largest }
 
 // Gate applies Conditions to every connection that was made through it. The zero Gate is healthy, and a connection
 // that has never met a fault pays only an atomic load for each call.
@@ -74,7 +96,7 @@ func speaks(c Conditions) bool { return !c.Mute }
 // Dial is net.Dialer.DialContext behind the gate. A TCP handshake needs both directions, and its answer is delayed.
 func (g *Gate) Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	open := g.await(ctx.Done(), func(c Conditions) bool { return hears(c) && speaks(c) })
-	if !open || !sleep(ctx.Done(), g.conditions().Delay) {
+	if now := g.conditions(); !open || !sleep(ctx.Done(), now.Delay+now.resending(redialAfter)+now.resending(redialAfter)) {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: ctx.Err()}
 	}
 	raw, err := new(net.Dialer).DialContext(ctx, network, address)

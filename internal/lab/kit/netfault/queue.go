@@ -73,6 +73,9 @@ func (q *queue) fill(from io.Reader) {
 	defer q.put(nil)
 	buffer := make([]byte, firstBuffer)
 	for {
+		if largest := q.gate.conditions().Largest; len(buffer) <= largest { // Or it would cut a large write into pieces that pass.
+			buffer = make([]byte, largest+1)
+		}
 		n, err := from.Read(buffer)
 		if n > 0 && !q.put(buffer[:n]) || err != nil {
 			return
@@ -94,7 +97,8 @@ func (q *queue) drain(to io.WriteCloser) bool {
 	}()
 	for {
 		next := q.take()
-		if !sleep(q.cancel, time.Until(next.due)) || !q.gate.await(q.cancel, q.open) {
+		passes := func(c Conditions) bool { return q.open(c) && c.carries(len(next.data)) }
+		if !sleep(q.cancel, time.Until(next.due)) || !q.gate.await(q.cancel, passes) {
 			return false
 		}
 		if len(next.data) == 0 {

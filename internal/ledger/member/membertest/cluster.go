@@ -225,11 +225,16 @@ func (p paced) Write(b []byte) (int, error) {
 
 // Cut silently stalls all traffic between one party and some others, until Heal.
 func (c *Cluster) Cut(name string, from ...string) {
+	c.Spoil(netfault.Conditions{Deaf: true, Mute: true}, name, from...)
+}
+
+// Spoil sets the conditions between one party and some others, until Heal.
+func (c *Cluster) Spoil(conditions netfault.Conditions, name string, others ...string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, other := range from {
-		c.path(name, Peer(other).Address).Set(netfault.Conditions{Deaf: true, Mute: true})
-		c.path(other, Peer(name).Address).Set(netfault.Conditions{Deaf: true, Mute: true})
+	for _, other := range others {
+		c.path(name, Peer(other).Address).Set(conditions)
+		c.path(other, Peer(name).Address).Set(conditions)
 	}
 }
 

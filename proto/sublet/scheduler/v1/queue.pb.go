@@ -909,6 +909,12 @@ type GetReplicaResponse struct {
 	Unreached []string `protobuf:"bytes,6,rep,name=unreached,proto3" json:"unreached,omitempty"`
 	// For people: which live brokers do not answer the leader, and whether it still uses their nodes. Empty if all do.
 	BrokerProblem string `protobuf:"bytes,7,opt,name=broker_problem,json=brokerProblem,proto3" json:"broker_problem,omitempty"`
+	// The names of the replicas that have answered it only small messages, as over a link with a wrong MTU.
+	LosesLarge []string `protobuf:"bytes,8,rep,name=loses_large,json=losesLarge,proto3" json:"loses_large,omitempty"`
+	// Where it runs, if it was told.
+	Zone string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The names of the replicas that vote, as it knows them.
+	Voters        []string `protobuf:"bytes,10,rep,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +998,27 @@ func (x *GetReplicaResponse) GetBrokerProblem() string {
 	return ""
 }
 
+func (x *GetReplicaResponse) GetLosesLarge() []string {
+	if x != nil {
+		return x.LosesLarge
+	}
+	return nil
+}
+
+func (x *GetReplicaResponse) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *GetReplicaResponse) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 var File_sublet_scheduler_v1_queue_proto protoreflect.FileDescriptor
 
 const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
@@ -1055,7 +1082,7 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"?\n" +
 	"\x0eCancelResponse\x12-\n" +
 	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\"\x13\n" +
-	"\x11GetReplicaRequest\"\xe0\x01\n" +
+	"\x11GetReplicaRequest\"\xad\x02\n" +
 	"\x12GetReplicaResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x18\n" +
@@ -1063,7 +1090,12 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x01(\x04R\achanges\x12'\n" +
 	"\x0freaches_brokers\x18\x05 \x01(\bR\x0ereachesBrokers\x12\x1c\n" +
 	"\tunreached\x18\x06 \x03(\tR\tunreached\x12%\n" +
-	"\x0ebroker_problem\x18\a \x01(\tR\rbrokerProblem*\xba\x01\n" +
+	"\x0ebroker_problem\x18\a \x01(\tR\rbrokerProblem\x12\x1f\n" +
+	"\vloses_large\x18\b \x03(\tR\n" +
+	"losesLarge\x12\x12\n" +
+	"\x04zone\x18\t \x01(\tR\x04zone\x12\x16\n" +
+	"\x06voters\x18\n" +
+	" \x03(\tR\x06voters*\xba\x01\n" +
 	"\tTaskState\x12\x1a\n" +
 	"\x16TASK_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11TASK_STATE_QUEUED\x10\x01\x12\x17\n" +

@@ -12,11 +12,16 @@ type load struct {
 	address  string
 	links    int
 	maxLinks int
+	zone     string
 }
+
+// fullAt is the links at which a broker is sent no more.
+func (l load) fullAt() int { return l.maxLinks - l.maxLinks/20 }
 
 // move asks some of this broker's agents to go to another.
 type move struct {
 	to    string
+	zone  string // That broker's.
 	count int
 }
 
@@ -24,8 +29,10 @@ type move struct {
 // some is worth their change of version. The slack keeps chance, and stale counts, from moving any. All includes itself.
 func crowded(links int, all []int) bool {
 	mean := sum(all) / len(all)
-	return links > mean && links-slices.Min(all) > mean/16+32
+	return links > mean && links-slices.Min(all) > slack(mean)
 }
+
+func slack(mean int) int { return mean/16 + 32 }
 
 // fleetSize is the most links that the brokers have held lately. An agent that is moving is on neither broker for a
 // moment, and a mean that left it out would have others sent after it.
@@ -65,7 +72,7 @@ func planMoves(links int, leaving bool, others []load, budget int) []move {
 	}
 	rooms, allRoom := make([]int, len(others)), 0
 	for i, o := range others {
-		level := o.maxLinks - o.maxLinks/20
+		level := o.fullAt()
 		if !leaving {
 			level = min(level, mean)
 		}
@@ -79,7 +86,7 @@ func planMoves(links int, leaving bool, others []load, budget int) []move {
 			continue
 		}
 		if count := budget * rooms[i] / allRoom; count > 0 {
-			moves = append(moves, move{o.address, count})
+			moves = append(moves, move{o.address, o.zone, count})
 			budget -= count
 		}
 		allRoom -= rooms[i]

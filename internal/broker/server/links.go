@@ -58,6 +58,7 @@ type visitor struct {
 	link    *broker.Link    // Nil until its Hello.
 	store   *link.StoreSeen // The last that it was sent.
 	revoked string          // The version of the list that it has.
+	zones   *link.Zones     // The last that it was sent.
 }
 
 // serveLink gives each report to the core before it reads the next, so a busy broker pushes back on its agents, and
@@ -117,6 +118,7 @@ func (s *server) receive(v *visitor) (open bool) {
 		return false
 	case m.Report != nil:
 		s.tellOfStore(v)
+		s.tellZones(v)
 		v.revoked = s.telling.Load().to(v.conn, v.revoked)
 		v.conn.Reply(func() { s.report(v.link, m.Report) })
 	case m.LogChunk != nil:

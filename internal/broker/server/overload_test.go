@@ -180,10 +180,10 @@ func TestNoAgentIsShedToABrokerWithoutRoom(t *testing.T) {
 // Every broker plans from the same stale counts, and all their moves land together.
 func TestMovesNeverOverfillOrComeBack(t *testing.T) {
 	for _, fleet := range [][]load{
-		{{"a", 10_000, 18_000}, {"b", 10_000, 18_000}, {"c", 0, 18_000}},
-		{{"a", 18_000, 18_000}, {"b", 17_900, 18_000}, {"c", 100, 1000}},
-		{{"a", 900, 1000}, {"b", 900, 1000}, {"c", 900, 1000}, {"d", 0, 1000}, {"e", 0, 300}},
-		{{"a", 1000, 1000}, {"b", 400, 400}},
+		{{"a", 10_000, 18_000, ""}, {"b", 10_000, 18_000, ""}, {"c", 0, 18_000, ""}},
+		{{"a", 18_000, 18_000, ""}, {"b", 17_900, 18_000, ""}, {"c", 100, 1000, ""}},
+		{{"a", 900, 1000, ""}, {"b", 900, 1000, ""}, {"c", 900, 1000, ""}, {"d", 0, 1000, ""}, {"e", 0, 300, ""}},
+		{{"a", 1000, 1000, ""}, {"b", 400, 400, ""}},
 	} {
 		gave, took := rebalance(fleet)
 		for _, b := range fleet {
@@ -199,9 +199,9 @@ func TestMovesNeverOverfillOrComeBack(t *testing.T) {
 
 func TestABrokerThatJoinsManyGetsItsShare(t *testing.T) {
 	for _, others := range []int{2, 6, 14, 30} {
-		fleet := []load{{"new", 0, 18_000}}
+		fleet := []load{{"new", 0, 18_000, ""}}
 		for i := range others {
-			fleet = append(fleet, load{fmt.Sprint(i), 8000 + 20*(i%8), 18_000})
+			fleet = append(fleet, load{fmt.Sprint(i), 8000 + 20*(i%8), 18_000, ""})
 		}
 		if gave, _ := rebalance(fleet[1:]); len(gave) > 0 {
 			t.Errorf("%d brokers moved links for a difference that chance makes", others)

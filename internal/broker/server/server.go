@@ -51,6 +51,7 @@ var errLeaving = errors.New("the broker is shutting down")
 // Options are a broker's settings and its seams.
 type Options struct {
 	Name        string
+	Zone        string       // Optional.
 	Listener    net.Listener // Plain TCP, for links and the API. Run closes it.
 	Address     string       // The host:port at which others reach Listener. Empty means its own address.
 	Credentials *pki.Credentials
@@ -110,6 +111,7 @@ type server struct {
 	history console.History
 	sample  atomic.Pointer[sample]
 	store   atomic.Pointer[link.StoreSeen] // Nil with no store.
+	zones   atomic.Pointer[link.Zones]     // Nil with no zone.
 	telling atomic.Pointer[telling]        // Nil without the ledger.
 
 	storeFault atomic.Pointer[error] // Of the last look at the store.

@@ -2,9 +2,11 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
@@ -39,6 +41,9 @@ func (s *server) keepBalance(ctx context.Context) error {
 		}
 		if mean := fleet.mean(mono.Now(), all); s.ready() == nil && crowded(status.Links, all) {
 			s.shed(ctx, min(balanceMoves, s.staying()-mean))
+		}
+		if s.opts.Zone != "" && s.ready() == nil {
+			s.followZones(ctx)
 		}
 	}
 	return nil
@@ -87,43 +92,46 @@ func (s *server) signOff(ctx context.Context) {
 
 // shed asks up to budget agents to move. It reports whether there was anything to move, and anywhere for it to go.
 func (s *server) shed(ctx context.Context, budget int) bool {
-	leaving := s.leaving.Load()
-	replies, _ := fanOut(ctx, s, func(ctx context.Context, p *peer) (*pb.GetStatusResponse, error) {
-		return p.GetStatus(ctx, &pb.GetStatusRequest{})
-	})
-	var others []load
-	for _, reply := range replies {
-		for _, b := range reply.GetBrokers() {
-			if b.GetReady() && (leaving || b.GetUptime().AsDuration() >= settleFor) {
-				others = append(others, load{b.GetAddress(), int(b.GetLinks()), int(b.GetMaxLinks())})
-			}
-		}
-	}
-	moves := planMoves(s.status().Links, leaving, others, budget)
-	s.askToMove(moves)
+	moves := planMoves(s.status().Links, s.leaving.Load(), s.loads(ctx), budget)
+	// The agents of a receiver's zone go first, and those of this broker's own last.
+	s.askToMove(moves, func(zone string, m move) bool { return zone == m.zone })
+	s.askToMove(moves, func(zone string, _ move) bool { return zone != s.opts.Zone })
+	s.askToMove(moves, func(string, move) bool { return true })
 	return len(moves) > 0
 }
 
-// askToMove passes over an agent that was asked lately: it may be dialling, or unable to reach the other broker.
-func (s *server) askToMove(moves []move) {
-	if len(moves) == 0 {
-		return
+// loads asks the other brokers, and returns those that may be given links.
+func (s *server) loads(ctx context.Context) (others []load) {
+	replies, _ := fanOut(ctx, s, func(ctx context.Context, p *peer) (*pb.GetStatusResponse, error) {
+		return p.GetStatus(ctx, &pb.GetStatusRequest{})
+	})
+	for _, reply := range replies {
+		for _, b := range reply.GetBrokers() {
+			if b.GetReady() && (s.leaving.Load() || b.GetUptime().AsDuration() >= settleFor) {
+				others = append(others, load{b.GetAddress(), int(b.GetLinks()), int(b.GetMaxLinks()), b.GetZone()})
+			}
+		}
 	}
+	return others
+}
+
+// askToMove gives each move the agents whose zones suit it, and takes them off its count. It passes over an agent that was
+// asked lately: that may be dialling, or unable to reach the other broker.
+func (s *server) askToMove(moves []move, suits func(zone string, m move) bool) {
 	s.with(func(now mono.Time) {
-		sent := 0
 		for n := range s.core.Nodes() {
+			if !slices.ContainsFunc(moves, func(m move) bool { return m.count > 0 }) {
+				return
+			}
 			a, ok := n.Conn.(*agent)
-			if !ok || a.askedLately(now) {
+			i := slices.IndexFunc(moves, func(m move) bool { return m.count > 0 && suits(n.Labels[grant.ZoneLabel], m) })
+			if !ok || i < 0 || a.askedLately(now) {
 				continue
 			}
 			a.movedAt = now
-			a.conn.Send(wire.Message{Move: &link.Move{To: moves[0].to}})
+			a.conn.Send(wire.Message{Move: &link.Move{To: moves[i].to}})
 			s.metrics.moves.Inc()
-			if sent++; sent == moves[0].count {
-				if sent, moves = 0, moves[1:]; len(moves) == 0 {
-					return
-				}
-			}
+			moves[i].count--
 		}
 	})
 }

@@ -92,7 +92,7 @@ func (s *server) fleetStatus(ctx context.Context) *pb.GetStatusResponse {
 // ownStatus covers this broker and its nodes.
 func (s *server) ownStatus() *pb.GetStatusResponse {
 	own := &pb.BrokerStatus{
-		Name: s.opts.Name, Address: s.opts.Address, Ready: true, MaxLinks: uint32(s.opts.MaxLinks),
+		Name: s.opts.Name, Zone: s.opts.Zone, Address: s.opts.Address, Ready: true, MaxLinks: uint32(s.opts.MaxLinks),
 		Uptime: durationpb.New(time.Since(s.began)), Leaving: s.leaving.Load(),
 		MaxLease: durationpb.New(cmp.Or(s.opts.MaxLease, ledger.DefaultMaxLease)),
 	}

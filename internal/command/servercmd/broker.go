@@ -30,6 +30,7 @@ type brokerCmd struct {
 	bucket.Flags
 	leaseBound
 
+	Zone      string        `placeholder:"NAME" help:"Its zone. Agents prefer a broker in their own, and keep a spare in another."`
 	NoMember  bool          `help:"Be a broker only, with no disk."`
 	Listen    string        `default:":7400" placeholder:"HOST:PORT" help:"Where to serve agents and the API (default: ${default})."`
 	Advertise string        `placeholder:"HOST:PORT" help:"Where others reach that port (default: the host of --listen, or of its member, or the machine's name)."`
@@ -84,7 +85,7 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 
 // options checks the flags and opens the broker's ports. Self has no address if the broker is no member.
 func (c *brokerCmd) options(log *slog.Logger) (o server.Options, self member.Peer, err error) {
-	o = server.Options{Members: c.Members, Grace: c.Grace, Logger: log}
+	o = server.Options{Zone: c.Zone, Members: c.Members, Grace: c.Grace, Logger: log}
 	if o.MaxLinks, err = c.maxLinks(); err != nil {
 		return o, self, fmt.Errorf("--max-links: %w", err)
 	}

@@ -46,6 +46,8 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 		err = apipb.CheckCheckpointKeys(m.DeleteCheckpoints.Keys)
 	case *linkv1.Frame_Revoked:
 		m.Revoked = &link.Revoked{Serials: k.Revoked.GetSerials()}
+	case *linkv1.Frame_Zones:
+		m.Zones = new(link.Zones(k.Zones.GetByAddress()))
 	case *linkv1.Frame_Move:
 		m.Move = &link.Move{To: k.Move.GetTo()}
 	case *linkv1.Frame_InputChunk:

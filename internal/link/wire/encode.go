@@ -17,6 +17,7 @@ type Message struct {
 	Report   *link.Report
 	Order    *link.Order
 	Move     *link.Move
+	Zones    *link.Zones
 	LogQuery *link.LogQuery
 	LogChunk *link.LogChunk
 	Spare    *link.Spare
@@ -61,6 +62,8 @@ func encode(m Message) *linkv1.Frame {
 		f.Kind = &linkv1.Frame_DeleteCheckpoints{DeleteCheckpoints: &linkv1.DeleteCheckpoints{Keys: m.DeleteCheckpoints.Keys}}
 	case m.Revoked != nil:
 		f.Kind = &linkv1.Frame_Revoked{Revoked: &linkv1.Revoked{Serials: m.Revoked.Serials}}
+	case m.Zones != nil:
+		f.Kind = &linkv1.Frame_Zones{Zones: &linkv1.Zones{ByAddress: *m.Zones}}
 	case m.Move != nil:
 		f.Kind = &linkv1.Frame_Move{Move: &linkv1.Move{To: m.Move.To}}
 	case m.InputChunk != nil:

@@ -47,6 +47,7 @@ func samples() []Message {
 		{Revoked: &link.Revoked{Serials: "1\n2"}},
 		{DeleteCheckpoints: &link.DeleteCheckpoints{Keys: []string{"q-1", "q-2"}}},
 		{Warning: &link.Warning{First: true, Last: true}},
+		{Zones: &link.Zones{"b:2": "east"}},
 		{Move: &link.Move{To: "b:2"}},
 		{LogQuery: &link.LogQuery{Tag: 1, ID: "a", Output: container.Output{Stderr: true, File: "f"}, Offset: 5}},
 		{LogChunk: &link.LogChunk{Tag: 1, Offset: 5, Data: []byte("out"), Done: true, Error: "e"}},

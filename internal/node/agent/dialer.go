@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"sublet.example/sublet/internal/link"
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 // one moves only its nodes, and spreads them evenly over the rest.
 type Dialer struct {
 	node     string
+	zones    link.Zones
+	zone     string // The node's.
 	seeds    []string
 	order    []string
 	last     string // The broker of the last link.
@@ -45,10 +49,27 @@ func NewDialer(node string, brokers []string, seed uint64) *Dialer {
 func (d *Dialer) Learn(brokers []string) {
 	order := slices.Concat(d.seeds, brokers)
 	rank := func(broker string) uint64 { return xxhash.Sum64String(d.node + "\x00" + broker) }
-	slices.SortFunc(order, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
+	slices.SortFunc(order, func(a, b string) int { return cmp.Or(d.nearer(d.zone, a, b), cmp.Compare(rank(a), rank(b))) })
 	order = slices.Compact(order)
 	former := slices.DeleteFunc(slices.Clone(d.order), func(broker string) bool { return slices.Contains(order, broker) })
 	d.order = slices.Concat(order, former[:min(len(former), maxFormer)]) // Those that left last come first.
+}
+
+// LearnZones puts the brokers of the node's own zone first.
+func (d *Dialer) LearnZones(own string, zones link.Zones) {
+	d.zone, d.zones = own, zones
+	slices.SortStableFunc(d.order, func(a, b string) int { return d.nearer(own, a, b) })
+}
+
+// nearer orders a zone's brokers before the others.
+func (d *Dialer) nearer(zone, a, b string) int {
+	distance := func(broker string) int {
+		if zone != "" && d.zones[broker] == zone {
+			return 0
+		}
+		return 1
+	}
+	return distance(a) - distance(b)
 }
 
 // Next returns the broker to dial, and how long to wait first. The wait doubles with each failed round of all brokers.
@@ -71,7 +92,9 @@ func (d *Dialer) Lost(broker string, lasted time.Duration) {
 	}
 }
 
-// Others returns the brokers but one, in the node's order.
+// Others returns the brokers but one, in the node's order. Those of its zone, which may be lost with it, come last.
 func (d *Dialer) Others(than string) []string {
-	return slices.DeleteFunc(slices.Clone(d.order), func(broker string) bool { return broker == than })
+	others := slices.DeleteFunc(slices.Clone(d.order), func(broker string) bool { return broker == than })
+	slices.SortStableFunc(others, func(a, b string) int { return d.nearer(d.zones[than], b, a) })
+	return others
 }

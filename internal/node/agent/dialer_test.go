@@ -35,3 +35,22 @@ func TestFailedRoundsBackOffWithJitterToABound(t *testing.T) {
 		t.Errorf("only %d distinct waits", len(waits))
 	}
 }
+
+func TestANodePrefersItsOwnZoneAndKeepsItsSpareInAnother(t *testing.T) {
+	zones := map[string]string{"a:1": "east", "b:1": "east", "c:1": "west", "d:1": "north"}
+	all := []string{"a:1", "b:1", "c:1", "d:1"}
+	firsts, spares := map[string]int{}, map[string]int{}
+	for n := range 400 {
+		d := NewDialer(fmt.Sprint("node-", n), all, 1)
+		d.LearnZones("east", zones)
+		if n%2 == 0 {
+			d.Learn(all)
+		}
+		first, _ := d.Next()
+		firsts[first]++
+		spares[d.Others(first)[0]]++
+	}
+	if len(firsts) != 2 || len(spares) != 2 || min(firsts["a:1"], firsts["b:1"], spares["c:1"], spares["d:1"]) < 150 {
+		t.Errorf("links went to %v, and spares to %v", firsts, spares)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/mono"
@@ -120,6 +121,11 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 			a.opts.Joined(m.Welcome.Pool)
 		}
 		a.opts.Log.Info("linked", "pool", m.Welcome.Pool, "epoch", m.Welcome.Epoch)
+	case m.Zones != nil:
+		dialer.LearnZones(a.opts.Labels[grant.ZoneLabel], *m.Zones)
+		if s.spare != nil {
+			s.spare.brokers.Store(new(dialer.Others(s.broker)))
+		}
 	case m.Move != nil && !s.moving:
 		s.moving = true
 		go a.move(ctx, s, m.Move.To)

@@ -39,7 +39,7 @@ func (s *Settings) checkLentPods(scope linux.Scope) error {
 		return nil
 	case s.Kubeconfig == "" && !s.InPod:
 		return errors.New("--lent-pods needs --kubeconfig")
-	case len(s.Labels) >= apipb.MaxLabels:
+	case len(s.withZone(s.Labels)) >= apipb.MaxLabels:
 		return fmt.Errorf("--lent-pods needs fewer than %d --labels", apipb.MaxLabels)
 	case s.CgroupParent != "/":
 		return errors.New("--lent-pods needs the whole machine, and so the default --cgroup-parent")

@@ -142,7 +142,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	}
 	w := newWitness(h, s.StateDir, o.Log)
 	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
-		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(labels), Host: o.watched(w), Lock: &w.mu, Logs: h, Inputs: h,
+		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.withZone(labels)), Host: o.watched(w), Lock: &w.mu, Logs: h, Inputs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
 		Boot: boot, Part: part, Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen, Revoked: revoked, Doubt: h.Doubt, Starting: h.Starting,
 		DeleteCheckpoints: deleteCheckpoints,
@@ -188,6 +188,15 @@ func (o *Options) watched(machine host.Host) host.Host {
 		return machine
 	}
 	return o.Watch(machine)
+}
+
+// withZone adds the zone's label, if the node has a zone.
+func (s *Settings) withZone(labels map[string]string) map[string]string {
+	all := map[string]string{}
+	if maps.Copy(all, labels); s.Zone != "" {
+		all[grant.ZoneLabel] = s.Zone
+	}
+	return all
 }
 
 // withArch adds the label by which pods and pools choose an architecture, unless the operator has set it or left it no room.

@@ -32,6 +32,7 @@ import (
 // Settings are a node's flags. Margins and caps are not among them: those are the pool's policy.
 type Settings struct {
 	config.Cluster
+	Zone    string            `placeholder:"NAME" help:"The node's zone. It sets the label topology.kubernetes.io/zone."`
 	Labels  map[string]string `mapsep:"," placeholder:"KEY=VALUE" help:"The node's labels, which choose its pool."`
 	Metrics string            `default:"127.0.0.1:7429" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz; off loopback, to viewers over TLS; empty for nowhere (default: ${default})."`
 
@@ -119,7 +120,7 @@ func (s *Settings) Validate() error {
 	if _, err := image.New(s.Containerd, s.Images); err != nil {
 		return fmt.Errorf("--images: %w", err)
 	}
-	return errors.Join(apipb.CheckName("--cgroup-name", s.CgroupName), apipb.CheckLabels("--labels", s.Labels))
+	return errors.Join(apipb.CheckName("--cgroup-name", s.CgroupName), apipb.CheckLabels("--labels", s.withZone(s.Labels)))
 }
 
 // Scope returns the part of this machine that the settings make a node.

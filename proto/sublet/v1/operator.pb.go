@@ -350,6 +350,7 @@ type BrokerStatus struct {
 	ClonedCount uint32   `protobuf:"varint,13,opt,name=cloned_count,json=clonedCount,proto3" json:"cloned_count,omitempty"`
 	// Its --max-lease. A broker of 0.3.0 does not say.
 	MaxLease      *durationpb.Duration `protobuf:"bytes,14,opt,name=max_lease,json=maxLease,proto3" json:"max_lease,omitempty"`
+	Zone          string               `protobuf:"bytes,25,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +481,13 @@ func (x *BrokerStatus) GetMaxLease() *durationpb.Duration {
 		return x.MaxLease
 	}
 	return nil
+}
+
+func (x *BrokerStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // One member of the ledger.
@@ -2973,7 +2981,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\rmissing_nodes\x18\t \x01(\rH\x00R\fmissingNodes\x88\x01\x01\x12)\n" +
 	"\x10missing_cordoned\x18\x14 \x01(\rR\x0fmissingCordoned\x12#\n" +
 	"\rfirst_missing\x18\x15 \x03(\tR\ffirstMissingB\x10\n" +
-	"\x0e_missing_nodes\"\xaa\x04\n" +
+	"\x0e_missing_nodes\"\xbe\x04\n" +
 	"\fBrokerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -2989,7 +2997,8 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\aleaving\x18\v \x01(\bR\aleaving\x12!\n" +
 	"\fcloned_nodes\x18\f \x03(\tR\vclonedNodes\x12!\n" +
 	"\fcloned_count\x18\r \x01(\rR\vclonedCount\x126\n" +
-	"\tmax_lease\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\bmaxLease\x1a7\n" +
+	"\tmax_lease\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\bmaxLease\x12\x12\n" +
+	"\x04zone\x18\x19 \x01(\tR\x04zone\x1a7\n" +
 	"\tEndsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd2\x01\n" +

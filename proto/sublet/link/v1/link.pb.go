@@ -44,6 +44,7 @@ type Frame struct {
 	//	*Frame_DeleteCheckpoints
 	//	*Frame_InputChunk
 	//	*Frame_InputAck
+	//	*Frame_Zones
 	Kind          isFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -212,6 +213,15 @@ func (x *Frame) GetInputAck() *InputAck {
 	return nil
 }
 
+func (x *Frame) GetZones() *Zones {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Zones); ok {
+			return x.Zones
+		}
+	}
+	return nil
+}
+
 type isFrame_Kind interface {
 	isFrame_Kind()
 }
@@ -272,6 +282,10 @@ type Frame_InputAck struct {
 	InputAck *InputAck `protobuf:"bytes,17,opt,name=input_ack,json=inputAck,proto3,oneof"`
 }
 
+type Frame_Zones struct {
+	Zones *Zones `protobuf:"bytes,25,opt,name=zones,proto3,oneof"`
+}
+
 func (*Frame_Hello) isFrame_Kind() {}
 
 func (*Frame_Welcome) isFrame_Kind() {}
@@ -299,6 +313,8 @@ func (*Frame_DeleteCheckpoints) isFrame_Kind() {}
 func (*Frame_InputChunk) isFrame_Kind() {}
 
 func (*Frame_InputAck) isFrame_Kind() {}
+
+func (*Frame_Zones) isFrame_Kind() {}
 
 type Hello struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -875,6 +891,50 @@ func (x *Revoked) GetSerials() string {
 	return ""
 }
 
+type Zones struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByAddress     map[string]string      `protobuf:"bytes,1,rep,name=by_address,json=byAddress,proto3" json:"by_address,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Zones) Reset() {
+	*x = Zones{}
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Zones) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Zones) ProtoMessage() {}
+
+func (x *Zones) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Zones.ProtoReflect.Descriptor instead.
+func (*Zones) Descriptor() ([]byte, []int) {
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Zones) GetByAddress() map[string]string {
+	if x != nil {
+		return x.ByAddress
+	}
+	return nil
+}
+
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -884,7 +944,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +956,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +969,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Move) GetTo() string {
@@ -949,7 +1009,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1021,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1034,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -1113,7 +1173,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1185,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1198,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Held) GetId() string {
@@ -1165,7 +1225,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1237,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1250,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Answer) GetId() string {
@@ -1217,7 +1277,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1289,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1302,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ended) GetId() string {
@@ -1270,7 +1330,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1342,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1355,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Version) GetCluster() uint64 {
@@ -1350,7 +1410,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1422,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1435,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{15}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Order) GetVersion() *Version {
@@ -1529,7 +1589,7 @@ type Due struct {
 
 func (x *Due) Reset() {
 	*x = Due{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1601,7 @@ func (x *Due) String() string {
 func (*Due) ProtoMessage() {}
 
 func (x *Due) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1614,7 @@ func (x *Due) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Due.ProtoReflect.Descriptor instead.
 func (*Due) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{16}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Due) GetId() string {
@@ -1589,7 +1649,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1661,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1674,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{17}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Start) GetId() string {
@@ -1651,7 +1711,7 @@ type LogQuery struct {
 
 func (x *LogQuery) Reset() {
 	*x = LogQuery{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[18]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1723,7 @@ func (x *LogQuery) String() string {
 func (*LogQuery) ProtoMessage() {}
 
 func (x *LogQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[18]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1736,7 @@ func (x *LogQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuery.ProtoReflect.Descriptor instead.
 func (*LogQuery) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{18}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogQuery) GetTag() uint64 {
@@ -1729,7 +1789,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[19]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1801,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[19]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1814,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{19}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LogChunk) GetTag() uint64 {
@@ -1819,7 +1879,7 @@ type InputChunk struct {
 
 func (x *InputChunk) Reset() {
 	*x = InputChunk{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[20]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1891,7 @@ func (x *InputChunk) String() string {
 func (*InputChunk) ProtoMessage() {}
 
 func (x *InputChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[20]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1904,7 @@ func (x *InputChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputChunk.ProtoReflect.Descriptor instead.
 func (*InputChunk) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{20}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *InputChunk) GetTag() uint64 {
@@ -1896,7 +1956,7 @@ type InputAck struct {
 
 func (x *InputAck) Reset() {
 	*x = InputAck{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[21]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1968,7 @@ func (x *InputAck) String() string {
 func (*InputAck) ProtoMessage() {}
 
 func (x *InputAck) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[21]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1981,7 @@ func (x *InputAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputAck.ProtoReflect.Descriptor instead.
 func (*InputAck) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{21}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InputAck) GetTag() uint64 {
@@ -1970,7 +2030,7 @@ var File_sublet_link_v1_link_proto protoreflect.FileDescriptor
 
 const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\x93\x06\n" +
+	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\xc2\x06\n" +
 	"\x05Frame\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x15.sublet.link.v1.HelloH\x00R\x05hello\x123\n" +
 	"\awelcome\x18\x02 \x01(\v2\x17.sublet.link.v1.WelcomeH\x00R\awelcome\x120\n" +
@@ -1987,7 +2047,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x12delete_checkpoints\x18( \x01(\v2!.sublet.link.v1.DeleteCheckpointsH\x00R\x11deleteCheckpoints\x12=\n" +
 	"\vinput_chunk\x18\x10 \x01(\v2\x1a.sublet.link.v1.InputChunkH\x00R\n" +
 	"inputChunk\x127\n" +
-	"\tinput_ack\x18\x11 \x01(\v2\x18.sublet.link.v1.InputAckH\x00R\binputAckB\x06\n" +
+	"\tinput_ack\x18\x11 \x01(\v2\x18.sublet.link.v1.InputAckH\x00R\binputAck\x12-\n" +
+	"\x05zones\x18\x19 \x01(\v2\x15.sublet.link.v1.ZonesH\x00R\x05zonesB\x06\n" +
 	"\x04kind\"\xe2\x04\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -2037,7 +2098,13 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x11DeleteCheckpoints\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\"#\n" +
 	"\aRevoked\x12\x18\n" +
-	"\aserials\x18\x01 \x01(\tR\aserials\"\x16\n" +
+	"\aserials\x18\x01 \x01(\tR\aserials\"\x8a\x01\n" +
+	"\x05Zones\x12C\n" +
+	"\n" +
+	"by_address\x18\x01 \x03(\v2$.sublet.link.v1.Zones.ByAddressEntryR\tbyAddress\x1a<\n" +
+	"\x0eByAddressEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x16\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\"\xc9\x04\n" +
 	"\x06Report\x12\x14\n" +
@@ -2148,7 +2215,7 @@ func file_sublet_link_v1_link_proto_rawDescGZIP() []byte {
 	return file_sublet_link_v1_link_proto_rawDescData
 }
 
-var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*Frame)(nil),             // 0: sublet.link.v1.Frame
 	(*Hello)(nil),             // 1: sublet.link.v1.Hello
@@ -2159,65 +2226,69 @@ var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*StoreSeen)(nil),         // 6: sublet.link.v1.StoreSeen
 	(*DeleteCheckpoints)(nil), // 7: sublet.link.v1.DeleteCheckpoints
 	(*Revoked)(nil),           // 8: sublet.link.v1.Revoked
-	(*Move)(nil),              // 9: sublet.link.v1.Move
-	(*Report)(nil),            // 10: sublet.link.v1.Report
-	(*Held)(nil),              // 11: sublet.link.v1.Held
-	(*Answer)(nil),            // 12: sublet.link.v1.Answer
-	(*Ended)(nil),             // 13: sublet.link.v1.Ended
-	(*Version)(nil),           // 14: sublet.link.v1.Version
-	(*Order)(nil),             // 15: sublet.link.v1.Order
-	(*Due)(nil),               // 16: sublet.link.v1.Due
-	(*Start)(nil),             // 17: sublet.link.v1.Start
-	(*LogQuery)(nil),          // 18: sublet.link.v1.LogQuery
-	(*LogChunk)(nil),          // 19: sublet.link.v1.LogChunk
-	(*InputChunk)(nil),        // 20: sublet.link.v1.InputChunk
-	(*InputAck)(nil),          // 21: sublet.link.v1.InputAck
-	nil,                       // 22: sublet.link.v1.Hello.LabelsEntry
-	(*v1.Resources)(nil),      // 23: sublet.v1.Resources
-	(v1.Refusal)(0),           // 24: sublet.v1.Refusal
-	(*v1.End)(nil),            // 25: sublet.v1.End
-	(v1.Reason)(0),            // 26: sublet.v1.Reason
-	(*v1.Spec)(nil),           // 27: sublet.v1.Spec
+	(*Zones)(nil),             // 9: sublet.link.v1.Zones
+	(*Move)(nil),              // 10: sublet.link.v1.Move
+	(*Report)(nil),            // 11: sublet.link.v1.Report
+	(*Held)(nil),              // 12: sublet.link.v1.Held
+	(*Answer)(nil),            // 13: sublet.link.v1.Answer
+	(*Ended)(nil),             // 14: sublet.link.v1.Ended
+	(*Version)(nil),           // 15: sublet.link.v1.Version
+	(*Order)(nil),             // 16: sublet.link.v1.Order
+	(*Due)(nil),               // 17: sublet.link.v1.Due
+	(*Start)(nil),             // 18: sublet.link.v1.Start
+	(*LogQuery)(nil),          // 19: sublet.link.v1.LogQuery
+	(*LogChunk)(nil),          // 20: sublet.link.v1.LogChunk
+	(*InputChunk)(nil),        // 21: sublet.link.v1.InputChunk
+	(*InputAck)(nil),          // 22: sublet.link.v1.InputAck
+	nil,                       // 23: sublet.link.v1.Hello.LabelsEntry
+	nil,                       // 24: sublet.link.v1.Zones.ByAddressEntry
+	(*v1.Resources)(nil),      // 25: sublet.v1.Resources
+	(v1.Refusal)(0),           // 26: sublet.v1.Refusal
+	(*v1.End)(nil),            // 27: sublet.v1.End
+	(v1.Reason)(0),            // 28: sublet.v1.Reason
+	(*v1.Spec)(nil),           // 29: sublet.v1.Spec
 }
 var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	1,  // 0: sublet.link.v1.Frame.hello:type_name -> sublet.link.v1.Hello
 	5,  // 1: sublet.link.v1.Frame.welcome:type_name -> sublet.link.v1.Welcome
-	10, // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
-	15, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
-	9,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
-	18, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
-	19, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
+	11, // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
+	16, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
+	10, // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
+	19, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
+	20, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
 	3,  // 7: sublet.link.v1.Frame.spare:type_name -> sublet.link.v1.Spare
 	4,  // 8: sublet.link.v1.Frame.warning:type_name -> sublet.link.v1.Warning
 	6,  // 9: sublet.link.v1.Frame.store_seen:type_name -> sublet.link.v1.StoreSeen
 	8,  // 10: sublet.link.v1.Frame.revoked:type_name -> sublet.link.v1.Revoked
 	7,  // 11: sublet.link.v1.Frame.delete_checkpoints:type_name -> sublet.link.v1.DeleteCheckpoints
-	20, // 12: sublet.link.v1.Frame.input_chunk:type_name -> sublet.link.v1.InputChunk
-	21, // 13: sublet.link.v1.Frame.input_ack:type_name -> sublet.link.v1.InputAck
-	22, // 14: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
-	23, // 15: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
-	2,  // 16: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
-	2,  // 17: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
-	11, // 18: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
-	12, // 19: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
-	13, // 20: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
-	23, // 21: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
-	24, // 22: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	25, // 23: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
-	14, // 24: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
-	23, // 25: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
-	23, // 26: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
-	17, // 27: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
-	2,  // 28: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
-	16, // 29: sublet.link.v1.Order.due:type_name -> sublet.link.v1.Due
-	26, // 30: sublet.link.v1.Due.reason:type_name -> sublet.v1.Reason
-	14, // 31: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
-	27, // 32: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	21, // 12: sublet.link.v1.Frame.input_chunk:type_name -> sublet.link.v1.InputChunk
+	22, // 13: sublet.link.v1.Frame.input_ack:type_name -> sublet.link.v1.InputAck
+	9,  // 14: sublet.link.v1.Frame.zones:type_name -> sublet.link.v1.Zones
+	23, // 15: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
+	25, // 16: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
+	2,  // 17: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
+	2,  // 18: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
+	24, // 19: sublet.link.v1.Zones.by_address:type_name -> sublet.link.v1.Zones.ByAddressEntry
+	12, // 20: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
+	13, // 21: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
+	14, // 22: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
+	25, // 23: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
+	26, // 24: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
+	27, // 25: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
+	15, // 26: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
+	25, // 27: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
+	25, // 28: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
+	18, // 29: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
+	2,  // 30: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
+	17, // 31: sublet.link.v1.Order.due:type_name -> sublet.link.v1.Due
+	28, // 32: sublet.link.v1.Due.reason:type_name -> sublet.v1.Reason
+	15, // 33: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
+	29, // 34: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_sublet_link_v1_link_proto_init() }
@@ -2240,6 +2311,7 @@ func file_sublet_link_v1_link_proto_init() {
 		(*Frame_DeleteCheckpoints)(nil),
 		(*Frame_InputChunk)(nil),
 		(*Frame_InputAck)(nil),
+		(*Frame_Zones)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2247,7 +2319,7 @@ func file_sublet_link_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_link_v1_link_proto_rawDesc), len(file_sublet_link_v1_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

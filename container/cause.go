@@ -28,11 +28,14 @@ const (
 	CauseQueueFull        // BadOutput: the cluster has no store, and the queue could not take the output.
 
 	CauseInputAbandoned // PastDeadline: the client that wrote its standard input went away before the end of that.
+
+	// CauseHugePages is an OverMemory that may be only the doing of [Spec.HugePages]. The scheduler runs it again without that.
+	CauseHugePages
 )
 
 var causeNames = [...]string{
 	"unknown", "signal", "filled_disk", "slow_to_free", "stays_small", "might_fit_alone",
-	"missing_output", "unkeepable_output", "output_still_open", "queue_full", "input_abandoned",
+	"missing_output", "unkeepable_output", "output_still_open", "queue_full", "input_abandoned", "huge_pages",
 }
 
 func (c Cause) String() string { return name(causeNames[:], uint8(c)) }

@@ -45,6 +45,9 @@ type Spec struct {
 	CheckpointKey string
 	// CheckpointAfter is the newest earlier container of that key whose end had SavesCheckpoint. This one waits for that save.
 	CheckpointAfter ID
+	// HugePages lets the node start its heap in huge pages, which are cheap to take back, but make a sparse heap larger. A scheduler sets
+	// it itself, if it heeds [CauseHugePages]. It is a hint: a node may ignore it, and two specs that differ only in it count as the same.
+	HugePages bool
 	// Team is whose work it is, and may be empty. On a node with shared folders, each team's bare commands are one user.
 	// Whoever can set it can read that team's files there, so a scheduler sets it itself.
 	Team string
@@ -52,6 +55,9 @@ type Spec struct {
 	// only Request, Priority, Notice, Deadline, Labels and Team go with it. The node's grant must have [grant.Grant.TakesPods].
 	PodUID string
 }
+
+// LeastForHugePages is the smallest request for which [Spec.HugePages] does anything. Less is cheap to free in any pages.
+const LeastForHugePages = 256 * grant.MiB
 
 // Basic reports whether s has only the fields of Sublet 0.1. The digests that the ledger stores depend on it.
 func (s *Spec) Basic() bool {

@@ -160,7 +160,7 @@ func randomSpec(rng *rand.Rand) *container.Spec {
 		func() { s.Notice = 0 }, func() { s.Deadline = time.Hour }, func() { s.Login = &container.Login{User: word()} },
 		func() { s.Files = []container.File{{Path: "f", Content: []byte(word()), Mode: rng.Uint32N(2)}} },
 		func() { s.Stdin, s.StreamStdin = []byte("in"+word()), false }, func() { s.SplitStderr = true }, func() { s.Outputs = []string{"f" + word()} },
-		func() { s.Checkpoint, s.CheckpointKey = word(), word() }, func() { s.Team = word() },
+		func() { s.Checkpoint, s.CheckpointKey = word(), word() }, func() { s.Team = word() }, func() { s.HugePages = true },
 		func() { s.Stdin, s.StreamStdin = nil, true }, func() { s.CheckpointAfter = container.ID(word()) },
 	}
 	for range rng.IntN(4) {
@@ -173,7 +173,7 @@ func randomSpec(rng *rand.Rand) *container.Spec {
 }
 
 func TestTemplatesNeverChangeASpec(t *testing.T) {
-	if n := reflect.TypeFor[container.Spec]().NumField(); n != 22 {
+	if n := reflect.TypeFor[container.Spec]().NumField(); n != 23 {
 		t.Fatalf("Spec has %d fields: teach SpecTo, SpecFrom, overlay, difference and randomSpec the new one", n)
 	}
 	rng := rand.New(rand.NewPCG(1, 2))

@@ -20,7 +20,7 @@ func SpecTo(s *container.Spec) *pb.Spec {
 		Image: s.Image, Command: s.Command, Args: s.Args, Env: s.Env, Dir: s.Dir, User: s.User,
 		Priority: s.Priority, Notice: durationTo(s.Notice), Deadline: durationTo(s.Deadline), Labels: s.Labels, Team: s.Team,
 		Stdin: s.Stdin, SplitStderr: s.SplitStderr, Outputs: s.Outputs, Checkpoint: s.Checkpoint, CheckpointKey: s.CheckpointKey,
-		StreamStdin: s.StreamStdin, CheckpointAfter: string(s.CheckpointAfter), PodUid: s.PodUID,
+		StreamStdin: s.StreamStdin, CheckpointAfter: string(s.CheckpointAfter), PodUid: s.PodUID, HugePages: s.HugePages,
 		Files: Each(s.Files, func(f container.File) *pb.File {
 			return &pb.File{Path: f.Path, Content: f.Content, Mode: f.Mode, Folder: f.Folder, ReadOnly: f.ReadOnly}
 		}),
@@ -41,7 +41,7 @@ func SpecFrom(m *pb.Spec) *container.Spec {
 		Request: ResourcesFrom(m.GetRequest()), Priority: m.GetPriority(), Labels: m.GetLabels(),
 		Notice: m.GetNotice().AsDuration(), Deadline: m.GetDeadline().AsDuration(),
 		Stdin: m.GetStdin(), SplitStderr: m.GetSplitStderr(), Outputs: m.GetOutputs(),
-		Checkpoint: m.GetCheckpoint(), CheckpointKey: m.GetCheckpointKey(), Team: m.GetTeam(),
+		Checkpoint: m.GetCheckpoint(), CheckpointKey: m.GetCheckpointKey(), Team: m.GetTeam(), HugePages: m.GetHugePages(),
 		StreamStdin: m.GetStreamStdin(), CheckpointAfter: container.ID(m.GetCheckpointAfter()), PodUID: m.GetPodUid(),
 		Files: Each(m.GetFiles(), func(f *pb.File) container.File {
 			return container.File{Path: f.GetPath(), Content: f.GetContent(), Mode: f.GetMode(), Folder: f.GetFolder(), ReadOnly: f.GetReadOnly()}

@@ -39,7 +39,7 @@ func overlay(base, top *container.Spec) *container.Spec {
 		Checkpoint: cmp.Or(top.Checkpoint, base.Checkpoint), CheckpointKey: cmp.Or(top.CheckpointKey, base.CheckpointKey),
 		StreamStdin: base.StreamStdin || top.StreamStdin, CheckpointAfter: cmp.Or(top.CheckpointAfter, base.CheckpointAfter),
 		PodUID: cmp.Or(top.PodUID, base.PodUID),
-		Team:   cmp.Or(top.Team, base.Team),
+		Team:   cmp.Or(top.Team, base.Team), HugePages: base.HugePages || top.HugePages,
 	}
 }
 
@@ -60,7 +60,7 @@ func difference(base, s *container.Spec) (*container.Spec, bool) {
 		Checkpoint: changed(&ok, base.Checkpoint, s.Checkpoint), CheckpointKey: changed(&ok, base.CheckpointKey, s.CheckpointKey),
 		StreamStdin: changed(&ok, base.StreamStdin, s.StreamStdin), CheckpointAfter: changed(&ok, base.CheckpointAfter, s.CheckpointAfter),
 		PodUID: changed(&ok, base.PodUID, s.PodUID),
-		Team:   changed(&ok, base.Team, s.Team),
+		Team:   changed(&ok, base.Team, s.Team), HugePages: changed(&ok, base.HugePages, s.HugePages),
 	}
 	return top, ok
 }

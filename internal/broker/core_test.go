@@ -240,6 +240,10 @@ func TestDigestCoversEveryFieldAndIsStable(t *testing.T) {
 		var one container.Spec
 		reflect.ValueOf(&one).Elem().Field(i).Set(reflect.ValueOf(full).Field(i))
 		name := reflect.TypeOf(full).Field(i).Name
+		if name == "HugePages" { // A broker of 0.3.0 drops it, and a retry may come through another.
+			equal(t, "the digest with a hint", d.of(&container.Spec{HugePages: true}), d.of(&container.Spec{}))
+			continue
+		}
 		if other, ok := seen[d.of(&one)]; ok {
 			t.Errorf("%s hashes like %s", name, other)
 		}

@@ -367,7 +367,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	if present && t.startedAt != 0 {
 		c.placer.Ended(now, t.nodeIndex, t.shape, now.Sub(t.startedAt), r.End.Reason)
 	}
-	if r.End.Reason.Disrupted() {
+	if r.End.Reason.Disrupted() || t.learnOutgrowth(r.End) {
 		t.Kills++
 		c.counts.Kills++
 		if present {

@@ -24,6 +24,7 @@ type job struct {
 	// held keeps its tasks out of the line. It is set while its row holds it, in memory or in the store. It says nothing
 	// of whether they have run: the job may be half cancelled, or its row from a backup.
 	held     bool
+	outgrew  bool      // One of its tasks reached its limit in huge pages.
 	unsaved  bool      // It is in jobs.changed.
 	chore    *chore    // Nil unless it is in jobs.busy.
 	refusers *refusers // Nil unless it is listed, and a node has refused its image or user.

@@ -10,6 +10,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/collapse"
+	"sublet.example/sublet/internal/node/tuning"
 )
 
 // checkMemory looks at what decides how much memory can be lent.
@@ -18,11 +19,7 @@ func (d *doctor) checkMemory() {
 		Warning, "use such a kernel") {
 		d.checkFragments()
 	}
-	saw := "batch's memory starts in small pages; with Linux 6.12 and khugepaged/max_ptes_none at 0, malloc would start in huge ones"
-	if collapse.Reversible() {
-		saw = "glibc's malloc is asked to start in huge pages"
-	}
-	d.note("malloc", saw, nil, OK, "")
+	d.note("heaps", tuning.ThisMachine(false).Heaps(), nil, OK, "")
 	proc, err := procfs.NewDefaultFS()
 	var swaps []*procfs.Swap
 	if err == nil {

@@ -92,7 +92,7 @@ func TestAContainerDoesNotInheritTheAgentsCPUs(t *testing.T) {
 	r := open(t, n)
 	pinAll(&pinned)
 	defer pinAll(&before)
-	if got := r.run("count", shell("nproc")); got != "2\n" {
+	if got := r.run("count", shell("unset OMP_NUM_THREADS; nproc")); got != "2\n" {
 		t.Errorf("it may use %q of the node's 2 CPUs", got)
 	}
 }

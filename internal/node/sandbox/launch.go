@@ -45,6 +45,8 @@ type Plan struct {
 	Spared         []string          // If there are any, they are all that it sees of localSettings.
 	NameFiles      map[string]string // In /etc, in place of the node's.
 	Cgroups        map[string]string // The folders of its own group, by where it sees them.
+	Extras         map[string][]byte // Small files of the node's making, by where it sees them.
+	ExtrasDir      string            // Where they are written, beneath /dev.
 	Files          []container.File
 	UserName       string
 	UID, GID       int

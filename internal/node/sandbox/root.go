@@ -122,6 +122,7 @@ func (p *Plan) enterNode(root string, own, message, cgroups []graft) error {
 		mountDev,
 		func() error { return p.attachMessage(message) },
 		func() error { return p.mountSys(cgroups) },
+		p.addExtras,
 		func() error { return p.asUser(func() error { return p.attach(shared) }) },
 		func() error { return p.asUser(p.hide) },
 		p.sealRoot,
@@ -162,6 +163,7 @@ func (p *Plan) enterImage(root string, own, message, cgroups []graft) error {
 		mountDev,
 		func() error { return p.attachMessage(message) },
 		func() error { return p.mountSys(cgroups) },
+		p.addExtras,
 		mountProc)
 }
 
@@ -270,7 +272,7 @@ func (p *Plan) makeFolder(path string) error {
 
 // mountDev makes a /dev with only the harmless devices. What is put in /dev/shm counts as the container's memory.
 func mountDev() error {
-	errs := []error{mountNew("/dev", "tmpfs", unix.MS_NOSUID|unix.MS_NOEXEC, "mode=755,size=64k")}
+	errs := []error{mountNew("/dev", "tmpfs", unix.MS_NOSUID, "mode=755,size=64k")} // One of the extras is a library.
 	if errs[0] != nil {
 		return errs[0]
 	}

@@ -163,6 +163,8 @@ const (
 	Cause_CAUSE_QUEUE_FULL Cause = 9
 	// Deadline: the client that wrote its standard input went away before the end of that.
 	Cause_CAUSE_INPUT_ABANDONED Cause = 10
+	// Over memory: that may be only the doing of its spec's huge_pages. Run it again without.
+	Cause_CAUSE_HUGE_PAGES Cause = 11
 )
 
 // Enum value maps for Cause.
@@ -179,6 +181,7 @@ var (
 		8:  "CAUSE_OUTPUT_STILL_OPEN",
 		9:  "CAUSE_QUEUE_FULL",
 		10: "CAUSE_INPUT_ABANDONED",
+		11: "CAUSE_HUGE_PAGES",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -192,6 +195,7 @@ var (
 		"CAUSE_OUTPUT_STILL_OPEN": 8,
 		"CAUSE_QUEUE_FULL":        9,
 		"CAUSE_INPUT_ABANDONED":   10,
+		"CAUSE_HUGE_PAGES":        11,
 	}
 )
 
@@ -845,6 +849,9 @@ type Spec struct {
 	CheckpointAfter string `protobuf:"bytes,20,opt,name=checkpoint_after,json=checkpointAfter,proto3" json:"checkpoint_after,omitempty"`
 	// Keeps standard input open, for a client to write while the container runs. It can't go with stdin. Needs level 1.
 	StreamStdin bool `protobuf:"varint,21,opt,name=stream_stdin,json=streamStdin,proto3" json:"stream_stdin,omitempty"`
+	// Lets the node start its heap in huge pages, which are cheap to take back, but make a sparse heap larger. A scheduler sets it itself, if
+	// it heeds CAUSE_HUGE_PAGES. It is a hint: a node may ignore it, and two specs that differ only in it count as the same.
+	HugePages bool `protobuf:"varint,25,opt,name=huge_pages,json=hugePages,proto3" json:"huge_pages,omitempty"`
 	// A Kubernetes pod that the node's own kubelet is to run, in place of an image and a command. Only request, priority, notice,
 	// deadline, labels and team go with it. Needs a grant with takes_pods.
 	PodUid        string `protobuf:"bytes,30,opt,name=pod_uid,json=podUid,proto3" json:"pod_uid,omitempty"`
@@ -1025,6 +1032,13 @@ func (x *Spec) GetCheckpointAfter() string {
 func (x *Spec) GetStreamStdin() bool {
 	if x != nil {
 		return x.StreamStdin
+	}
+	return false
+}
+
+func (x *Spec) GetHugePages() bool {
+	if x != nil {
+		return x.HugePages
 	}
 	return false
 }
@@ -1575,7 +1589,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12*\n" +
 	"\x05quota\x18\x04 \x01(\v2\x14.sublet.v1.ResourcesR\x05quota\x12&\n" +
 	"\fmax_priority\x18\x05 \x01(\x05H\x00R\vmaxPriority\x88\x01\x01B\x0f\n" +
-	"\r_max_priority\"\xf2\x06\n" +
+	"\r_max_priority\"\x91\a\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x12\n" +
@@ -1600,7 +1614,9 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x0echeckpoint_key\x18\x12 \x01(\tR\rcheckpointKey\x12\x12\n" +
 	"\x04team\x18\x13 \x01(\tR\x04team\x12)\n" +
 	"\x10checkpoint_after\x18\x14 \x01(\tR\x0fcheckpointAfter\x12!\n" +
-	"\fstream_stdin\x18\x15 \x01(\bR\vstreamStdin\x12\x17\n" +
+	"\fstream_stdin\x18\x15 \x01(\bR\vstreamStdin\x12\x1d\n" +
+	"\n" +
+	"huge_pages\x18\x19 \x01(\bR\thugePages\x12\x17\n" +
 	"\apod_uid\x18\x1e \x01(\tR\x06podUid\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1658,7 +1674,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\fSTATE_INTENT\x10\x01\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x02\x12\x0f\n" +
 	"\vSTATE_ENDED\x10\x03\x12\x11\n" +
-	"\rSTATE_REFUSED\x10\x04*\x96\x02\n" +
+	"\rSTATE_REFUSED\x10\x04*\xac\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCAUSE_SIGNAL\x10\x01\x12\x15\n" +
@@ -1671,7 +1687,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x17CAUSE_OUTPUT_STILL_OPEN\x10\b\x12\x14\n" +
 	"\x10CAUSE_QUEUE_FULL\x10\t\x12\x19\n" +
 	"\x15CAUSE_INPUT_ABANDONED\x10\n" +
-	"*\xe6\x02\n" +
+	"\x12\x14\n" +
+	"\x10CAUSE_HUGE_PAGES\x10\v*\xe6\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_EXITED\x10\x01\x12\x18\n" +

@@ -26,7 +26,8 @@ const (
 // The zero value of each field says that nothing was amiss.
 type evidence struct {
 	sandbox.Outcome
-	request grant.Bytes
+	request    grant.Bytes
+	mayOutgrow bool // Its heap started in huge pages that it did not ask for.
 
 	warned, killed *container.End // What Sublet did to it, and why.
 	killedFor      error          // If that kill was for a failure of its start or of the disk.
@@ -59,7 +60,7 @@ const (
 
 // decide returns the container's end.
 func (e *evidence) decide() container.End {
-	end := e.verdict()
+	end := e.excuseHugePages(e.verdict())
 	if e.filledDisk && mayHaveFilledDisk(end) {
 		end.Cause, end.Detail = container.CauseFilledDisk, "of all containers it held the most of a disk that ran short: "+end.Detail
 	}

@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/sandbox"
 	"sublet.example/sublet/internal/node/scratch"
@@ -28,9 +27,6 @@ func (d *Driver) plan(t *task, spec *container.Spec, user sandbox.User) (*sandbo
 	env := map[string]string{
 		"PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin", "HOME": "/tmp",
 		"SUBLET_CONTAINER": string(t.ID), "SUBLET_NODE_NAME": d.cfg.NodeName,
-	}
-	if collapse.Reversible() { // An image's or a spec's own value takes its place.
-		env["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"
 	}
 	if spec.Image == "" {
 		p.SetView(d.cfg.View)
@@ -59,6 +55,9 @@ func (d *Driver) plan(t *task, spec *container.Spec, user sandbox.User) (*sandbo
 	maps.Copy(env, spec.Env)
 	if !setsLocale(env) { // Java, for one, would read and write ASCII.
 		env["LANG"] = "C.UTF-8"
+	}
+	if err := d.tune(t, spec, env, p); err != nil {
+		return nil, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		p.Env = append(p.Env, name+"="+env[name])

@@ -79,6 +79,7 @@ type record struct {
 	OwnNetwork    bool              `json:",omitempty"`
 	Message       bool              `json:",omitempty"` // It has a messageFile.
 	StreamStdin   bool              `json:",omitempty"`
+	MayOutgrow    bool              `json:",omitempty"` // See [tuning.Tuning].
 	KillLeftovers bool              `json:",omitempty"`
 	StopSignal    unix.Signal       `json:",omitempty"` // Its notice, in place of SIGTERM.
 	CheckpointKey string            `json:",omitempty"`

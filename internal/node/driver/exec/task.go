@@ -122,7 +122,7 @@ func (t *task) settle(end container.End) container.End {
 
 // folderEvidence returns what the run folder says of the task's end.
 func (t *task) folderEvidence() *evidence {
-	e := &evidence{Outcome: t.status().Outcome(), request: t.record.Request.Memory, leftovers: t.killedLeftovers()}
+	e := &evidence{Outcome: t.status().Outcome(), request: t.record.Request.Memory, mayOutgrow: t.record.MayOutgrow, leftovers: t.killedLeftovers()}
 	if m, ok := t.Folder.Mark(rundir.Warned); ok {
 		e.warned = &m.End
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,7 +20,7 @@ type benchProgramsCmd struct {
 	Contenders []programs.Contender `env:"-" default:"cpu.idle,sublet" placeholder:"WAY" help:"What runs batch, after the services have run alone (default: ${default}). Also koordinator. sublet+targets declares the services' targets, and sublet+probe adds a probe for nginx. sublet+no-overcommit turns overcommit off. sublet:DIR runs the programs in DIR. cpu.idle:tasks=4:quota=0.9 runs so many tasks under that share of the idle CPU."`
 	Runs       int                  `env:"-" default:"1" placeholder:"N" help:"Run each contender this many times (default: ${default})."`
 	Nodes      int                  `env:"-" default:"1" placeholder:"N" help:"Do all of that on so many nodes at once (default: ${default})."`
-	Quick      bool                 `env:"-" help:"For tuning: warm up for 10 s, make each phase and the rush 8 s, and value the tasks roughly."`
+	Quick      bool                 `env:"-" help:"For tuning: value the tasks roughly, and by default warm up for 10 s, and make each phase and the rush 8 s."`
 
 	Services []string `env:"-" default:"nginx,postgres,jvm" placeholder:"NAME" help:"The services, of those, redis and commits (default: ${default})."`
 	Batch    []string `env:"-" default:"xz,zstd,sort,go-build,ffmpeg,writer,node,python,java,duckdb" placeholder:"KIND" help:"The batch programs, of those and big-sort (default: ${default})."`
@@ -34,9 +35,9 @@ type benchProgramsCmd struct {
 	Rush           float64       `env:"-" default:"0.9" aliases:"step" placeholder:"SHARE" help:"The same, in the rush (default: ${default})."`
 	OrdinaryMemory float64       `env:"-" default:"0.45" placeholder:"SHARE" help:"The share of its memory that they hold (default: ${default})."`
 	RushMemory     float64       `env:"-" default:"0.75" placeholder:"SHARE" help:"The same, from 3 s into the rush (default: ${default})."`
-	WarmUp         time.Duration `env:"-" default:"20s" placeholder:"TIME" help:"The time that an agent gets before the first phase (default: ${default})."`
-	Phase          time.Duration `env:"-" default:"30s" placeholder:"TIME" help:"The time before the rush, and after it (default: ${default})."`
-	RushFor        time.Duration `env:"-" default:"65s" placeholder:"TIME" help:"The time of the rush (default: ${default})."`
+	WarmUp         time.Duration `env:"-" placeholder:"TIME" help:"The time that an agent gets before the first phase (default: 20s)."`
+	Phase          time.Duration `env:"-" placeholder:"TIME" help:"The time before the rush, and after it (default: 30s)."`
+	RushFor        time.Duration `env:"-" placeholder:"TIME" help:"The time of the rush (default: 65s)."`
 
 	Dir   string `env:"-" default:"/var/tmp" placeholder:"DIR" help:"A folder on a disk, for the run's files (default: ${default})."`
 	Trace string `env:"-" placeholder:"FILE" help:"Write a line of JSON for each second to this file."`
@@ -48,11 +49,13 @@ func (c *benchProgramsCmd) options() (o programs.Options, err error) {
 		Node:     grant.Resources{CPU: grant.MilliCPU(c.Cores) * grant.Core, Memory: grant.Bytes(c.Cores) * 3 * grant.GiB},
 		Services: c.Services, Batch: c.Batch, Seed: c.Seed, Requests: c.Requests, Contenders: c.Contenders, Runs: c.Runs,
 		CPU: [...]float64{c.Ordinary, c.Rush}, Memory: [...]float64{c.OrdinaryMemory, c.RushMemory},
-		WarmUp: c.WarmUp, Phase: c.Phase, Rush: c.RushFor, Quick: c.Quick, Dir: c.Dir, Progress: os.Stderr,
+		Quick: c.Quick, Dir: c.Dir, Progress: os.Stderr,
 	}
+	o.WarmUp, o.Phase, o.Rush = 20*time.Second, 30*time.Second, 65*time.Second
 	if c.Quick {
 		o.WarmUp, o.Phase, o.Rush = 10*time.Second, 8*time.Second, 8*time.Second
 	}
+	o.WarmUp, o.Phase, o.Rush = cmp.Or(c.WarmUp, o.WarmUp), cmp.Or(c.Phase, o.Phase), cmp.Or(c.RushFor, o.Rush)
 	if c.Memory != "" {
 		if o.Node.Memory, err = grant.ParseBytes(c.Memory); err != nil {
 			return o, fmt.Errorf("--memory: %w", err)

@@ -29,6 +29,7 @@ type Spec struct {
 	Priority int32         // Lower is reclaimed first.
 	Notice   time.Duration // From SIGTERM to SIGKILL, when there is time.
 	Deadline time.Duration // The longest that it may run. Zero means no limit.
+	Patience time.Duration // Replaces its pool's [grant.Sharing.Patience], unless either is zero.
 	Labels   map[string]string
 
 	Stdin []byte // Secret, like Env.
@@ -52,7 +53,7 @@ type Spec struct {
 	// Whoever can set it can read that team's files there, so a scheduler sets it itself.
 	Team string
 	// PodUID names a Kubernetes pod that the node's own kubelet is to run, in place of an image and a command. Of the other fields,
-	// only Request, Priority, Notice, Deadline, Labels and Team go with it. The node's grant must have [grant.Grant.TakesPods].
+	// only Request, Priority, Notice, Deadline, Patience, Labels and Team go with it. The node's grant must have [grant.Grant.TakesPods].
 	PodUID string
 }
 
@@ -66,7 +67,7 @@ func (s *Spec) Basic() bool {
 
 // Level is the least level of an agent and a broker that heed all of s. Add each new field of a Spec here.
 func (s *Spec) Level() grant.Level {
-	if s.StreamStdin || s.CheckpointAfter != "" || s.PodUID != "" {
+	if s.StreamStdin || s.CheckpointAfter != "" || s.PodUID != "" || s.Patience != 0 {
 		return grant.Level040
 	}
 	return grant.Level030

@@ -91,6 +91,8 @@ func CheckSpec(s *container.Spec) error {
 		return invalid("notice", "must be from 0 to %v", MaxNotice)
 	case s.Deadline < 0 || s.Deadline > MaxDeadline:
 		return invalid("deadline", "must be from 0 to %v", MaxDeadline)
+	case s.Patience != 0 && (s.Patience < grant.MinPatience || s.Patience > grant.MaxPatience):
+		return invalid("patience", "must be from %v to %v, or unset", grant.MinPatience, grant.MaxPatience)
 	case len(s.Team) > MaxLabel || !isText(s.Team): // It is left out of the size, so a scheduler can add it to any spec.
 		return invalid("team", notText+", of at most %d bytes", MaxLabel)
 	case s.StreamStdin && len(s.Stdin) > 0:

@@ -21,6 +21,7 @@ func SpecTo(s *container.Spec) *pb.Spec {
 		Priority: s.Priority, Notice: durationTo(s.Notice), Deadline: durationTo(s.Deadline), Labels: s.Labels, Team: s.Team,
 		Stdin: s.Stdin, SplitStderr: s.SplitStderr, Outputs: s.Outputs, Checkpoint: s.Checkpoint, CheckpointKey: s.CheckpointKey,
 		StreamStdin: s.StreamStdin, CheckpointAfter: string(s.CheckpointAfter), PodUid: s.PodUID, HugePages: s.HugePages,
+		Patience: durationTo(s.Patience),
 		Files: Each(s.Files, func(f container.File) *pb.File {
 			return &pb.File{Path: f.Path, Content: f.Content, Mode: f.Mode, Folder: f.Folder, ReadOnly: f.ReadOnly}
 		}),
@@ -39,7 +40,7 @@ func SpecFrom(m *pb.Spec) *container.Spec {
 	s := &container.Spec{
 		Image: m.GetImage(), Command: m.GetCommand(), Args: m.GetArgs(), Env: m.GetEnv(), Dir: m.GetDir(), User: m.GetUser(),
 		Request: ResourcesFrom(m.GetRequest()), Priority: m.GetPriority(), Labels: m.GetLabels(),
-		Notice: m.GetNotice().AsDuration(), Deadline: m.GetDeadline().AsDuration(),
+		Notice: m.GetNotice().AsDuration(), Deadline: m.GetDeadline().AsDuration(), Patience: m.GetPatience().AsDuration(),
 		Stdin: m.GetStdin(), SplitStderr: m.GetSplitStderr(), Outputs: m.GetOutputs(),
 		Checkpoint: m.GetCheckpoint(), CheckpointKey: m.GetCheckpointKey(), Team: m.GetTeam(), HugePages: m.GetHugePages(),
 		StreamStdin: m.GetStreamStdin(), CheckpointAfter: container.ID(m.GetCheckpointAfter()), PodUID: m.GetPodUid(),

@@ -54,6 +54,7 @@ type specFlags struct {
 	Priority int32             `help:"Higher starts sooner and is reclaimed later."`
 	Notice   time.Duration     `help:"The time from SIGTERM to SIGKILL, when there is time."`
 	Deadline time.Duration     `help:"Kill it after running for this long."`
+	Patience time.Duration     `help:"Move it after waiting out a surge for this long, 2m to 24h (default: the pool's)."`
 
 	Command []string `arg:"" optional:"" help:"The command and its arguments, after --."`
 }
@@ -80,7 +81,7 @@ func (c *specFlags) spec() (*container.Spec, error) {
 	spec := &container.Spec{
 		Image: c.Image, Command: c.Command, Env: c.Env, Labels: c.Label, Dir: c.Workdir, User: c.User,
 		Request:  grant.Resources{CPU: cpu, Memory: memory},
-		Priority: c.Priority, Notice: c.Notice, Deadline: c.Deadline,
+		Priority: c.Priority, Notice: c.Notice, Deadline: c.Deadline, Patience: c.Patience,
 	}
 	if c.Login != "" && c.Image != "" {
 		user, password, ok := strings.Cut(c.Login, ":")

@@ -55,6 +55,9 @@ func (d *digester) of(s *container.Spec) ledger.Digest {
 	if s.PodUID != "" {
 		d.text("pod", "uid", s.PodUID) // Three texts, which no field above adds.
 	}
+	if s.Patience != 0 {
+		d.text("patience", s.Patience.String())
+	}
 	sum := sha256.Sum256(d.buf)
 	return ledger.Digest(binary.LittleEndian.Uint64(sum[:]) | 1)
 }

@@ -126,6 +126,7 @@ class Jobs(Case):
             ("memory", {"memory": 256}),
             ("memory", {"memory": "512m"}),
             ("deadline", {"deadline": "1h"}),
+            ("patience", {"patience": 5}),
             ("outputs", {"outputs": "out.txt"}),
             ("env", {"env": {"A": None}}),
             ("files", {"files": ["in.txt"]}),

@@ -128,3 +128,15 @@ func TestAFleetPolicySetsTheTermsThatARunIsPlayedAndJudgedBy(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgentsRestartGivesNoContainerANewPatience(t *testing.T) {
+	trial := cpuTrial(true, "16m", "[[0s, 0.45], [3m, 0.45], [3m1s, 0.93]]")
+	trial.Scenario += "faults:\n  - {at: 10m, do: kill, target: agents, share: 1, for: 1s}\n"
+	r, err := trial.Run(t.Context(), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.LongestHeld < 480 || r.LongestHeld > grant.DefaultPatience.Seconds() {
+		t.Errorf("they were held for %.0f s", r.LongestHeld)
+	}
+}

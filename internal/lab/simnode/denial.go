@@ -1,6 +1,10 @@
 package simnode
 
-import "time"
+import (
+	"time"
+
+	"sublet.example/sublet/internal/node/host"
+)
 
 // denial is the time at full speed that a container has wanted and not got, in each of the last 60 seconds.
 type denial struct {
@@ -41,6 +45,7 @@ func (m *Machine) readContainers() {
 				sum += denied
 			}
 			b.list[i].Denied, b.lives[i].denial.seconds[next] = duration(float64(sum)), 0
+			b.list[i].WaitingSince = host.WaitingSince(m.Now(), &b.list[i], b.list[i].WaitingSince)
 		}
 	}
 	b.second = next

@@ -89,7 +89,7 @@ func (m *Machine) Start(id container.ID, spec *container.Spec) error {
 	b, mix, now := &m.batch, &m.fleet.scenario.Batch, m.Now()
 	runTime, ok := scenario.RunTime(spec)
 	b.list = append(b.list, host.Container{
-		ID: id, Request: spec.Request, Priority: spec.Priority, Notice: spec.Notice, Deadline: spec.Deadline,
+		ID: id, Request: spec.Request, Priority: spec.Priority, Notice: spec.Notice, Deadline: spec.Deadline, Patience: spec.Patience,
 		Started: now, Since: now,
 	})
 	b.lives = append(b.lives, life{

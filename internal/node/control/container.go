@@ -29,6 +29,7 @@ type Handle struct {
 	CPULimit grant.MilliCPU // Zero if it has none.
 	Priority int32
 	Notice   time.Duration
+	Patience time.Duration
 	Started  mono.Time // When the node admitted it.
 }
 
@@ -74,7 +75,7 @@ type Container struct {
 func New(h Handle, p Processes) *Container {
 	c := &Container{Handle: h, processes: p}
 	c.doomed, c.doom = context.WithCancel(context.Background())
-	c.state = host.Container{ID: h.ID, Request: h.Request, Priority: h.Priority, Notice: h.Notice, Started: h.Started, Since: h.Started}
+	c.state = host.Container{ID: h.ID, Request: h.Request, Priority: h.Priority, Notice: h.Notice, Patience: h.Patience, Started: h.Started, Since: h.Started}
 	return c
 }
 

@@ -5,6 +5,7 @@ package control
 import (
 	"time"
 
+	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
 
@@ -20,6 +21,15 @@ type denial struct {
 	shortfall tally // At all times.
 	readAt    mono.Time
 	cpu       time.Duration // Its counter then.
+
+	waitingSince mono.Time // As in [host.Container].
+}
+
+// report fills in what a container was denied, and since when it has been waiting.
+func (d *denial) report(now mono.Time, k *host.Container) {
+	k.Denied = d.lastMinute(now)
+	d.waitingSince = host.WaitingSince(now, k, d.waitingSince)
+	k.WaitingSince = d.waitingSince
 }
 
 // read takes in the container's counter.

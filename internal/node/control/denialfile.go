@@ -26,6 +26,7 @@ type savedDenial struct {
 	Seen, Shortfall savedTally
 	ReadAt          mono.Time
 	CPU             time.Duration
+	WaitingSince    mono.Time `json:",omitempty"`
 }
 
 type savedTally struct {
@@ -49,7 +50,7 @@ func (t *Table) saveDenials(now mono.Time) {
 	files := map[string]*savedDenial{}
 	for _, c := range t.containers {
 		if d := &c.denial; d.lastMinute(now) > leastDenied && c.State().Phase < host.Dying {
-			files[c.Folder.Path(deniedFile)] = &savedDenial{rundir.Version, d.seen.saved(), d.shortfall.saved(), d.readAt, d.cpu}
+			files[c.Folder.Path(deniedFile)] = &savedDenial{rundir.Version, d.seen.saved(), d.shortfall.saved(), d.readAt, d.cpu, d.waitingSince}
 		}
 	}
 	if len(files) == 0 {
@@ -71,7 +72,7 @@ func (c *Container) resumeDenial(now mono.Time) {
 	if rundir.ReadJSON(c.Folder.Path(deniedFile), &saved, &saved.Version) != nil {
 		return
 	}
-	theirs := denial{seen: saved.Seen.tally(), shortfall: saved.Shortfall.tally(), readAt: saved.ReadAt, cpu: saved.CPU}
+	theirs := denial{seen: saved.Seen.tally(), shortfall: saved.Shortfall.tally(), readAt: saved.ReadAt, cpu: saved.CPU, waitingSince: saved.WaitingSince}
 	if theirs.lastMinute(now) > c.denial.lastMinute(now)+leastDenied {
 		c.denial, c.standing.counted = theirs, false // The time since this process's last pass is in there.
 	}

@@ -34,6 +34,7 @@ func (c *counting) steps(from, until time.Duration, cores float64) time.Duration
 		c.Measure(now, &cgroup.Usage{}, nil)
 		c.denial.read(now, c.denial.cpu+time.Duration(cores*float64(host.Step)), c.fullSpeed())
 		c.denial.seen.add(now, (1-cores/c.fullSpeed())*host.Step.Seconds())
+		c.denial.report(now, &host.Container{Started: boot})
 		for c.TakeTurns(now, Supply{}); c.savingDenials.Outstanding(); c.savingDenials.Try(0, nil) {
 			time.Sleep(time.Millisecond)
 		}
@@ -59,6 +60,16 @@ func TestAContainersMinuteGoesOnUnderTheKeeperAndTheNextAgent(t *testing.T) {
 		if got := turn.by.steps(seconds(turn.from), seconds(turn.until), turn.cores); (got - seconds(turn.want)).Abs() > 2*time.Second {
 			t.Errorf("under %s it had been denied %v, not %d s", turn.name, got, turn.want)
 		}
+	}
+}
+
+func TestAContainersWaitGoesOnUnderTheNextAgent(t *testing.T) {
+	at := rundir.Folder(t.TempDir())
+	agent, next := newCounting(t, at, grant.Core), newCounting(t, at, grant.Core)
+	agent.steps(0, 70*time.Second, 0.1)
+	next.steps(70*time.Second, 72*time.Second, 0.1)
+	if was, is := agent.denial.waitingSince, next.denial.waitingSince; was == 0 || is != was {
+		t.Errorf("it had been waiting since %v, and now since %v", was, is)
 	}
 }
 

@@ -66,7 +66,7 @@ func (t *Table) Containers() []host.Container {
 	for _, c := range t.containers {
 		c.excuseIfExited(now)
 		k := c.State()
-		k.Denied = c.denial.lastMinute(now)
+		c.denial.report(now, &k)
 		t.list = append(t.list, k)
 	}
 	return t.list

@@ -43,9 +43,9 @@ const (
 // The deadlines of the second promise that concern CPU.
 const (
 	// countAge is how old the count of what a container was denied may be. It can leap by that much.
-	countAge = time.Second
+	countAge = host.DeniedAge
 	// mostDenied is how much of a minute at full speed a container may be denied: two thirds, less the age of the count.
-	mostDenied = 40*time.Second - countAge
+	mostDenied = host.MostDenied
 	// RoundEvery is the longest that a kill which can wait may have to: a whole spell, and the calm after it.
 	RoundEvery = Restore + calm
 	// mostOverdrawn is how long allocations may pass three times the idle CPU. A restart may need toConfirm to see it, and

@@ -36,7 +36,6 @@ type Envelope struct {
 	offers  offerWindow
 	growth  growth
 	trial   trial
-	waits   waits
 	toGrow  tolerance // What containers may grow into. It is no more than the Loan's.
 
 	last        host.Limits   // As of the last Clamp.
@@ -99,7 +98,6 @@ func (b *Bounds) raceAhead() time.Duration {
 // Clamp lowers o to the bounds of the last Look. It alone sets Hurry, Clearing, WakeAt, Cache, Names, MostStarts and ClearTime.
 func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders) {
 	e.sharing = o.Sharing
-	e.waits.count(s.At, containers)
 	r := reclaim{Envelope: e, now: s.At, containers: containers, orders: o}
 	e.breaker.shut = e.breaker.shut && (e.breaker.open(s.At) || e.last.Clearing)
 	hurry := r.run()

@@ -153,6 +153,7 @@ type Container struct {
 	Priority int32
 	Notice   time.Duration
 	Deadline time.Duration
+	Patience time.Duration // Zero means its pool's.
 	Started  mono.Time
 	Phase    Phase
 	Since    mono.Time     // When it entered Phase.
@@ -162,6 +163,8 @@ type Container struct {
 	Huge     grant.Bytes   // The part of Memory that is in huge pages.
 	Dirty    grant.Bytes   // The part that is file cache on its way to a disk. It is no reason to pause, and a kill does not free it.
 	Inodes   grant.Bytes   // The part that the kernel holds for small files in its /dev/shm. That is by far the slowest to free.
+	// WaitingSince is when it began to get under a third of its CPU request, and zero while it gets that. See [WaitingSince].
+	WaitingSince mono.Time
 	// Collapsed says that the last pass over its memory left nothing that can be made huge, and that it has not grown since.
 	Collapsed bool
 	// StaysSmall says that the cause of what that pass left small lies with the program, and not with this machine.

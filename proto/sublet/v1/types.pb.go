@@ -853,8 +853,11 @@ type Spec struct {
 	// it heeds CAUSE_HUGE_PAGES. It is a hint: a node may ignore it, and two specs that differ only in it count as the same.
 	HugePages bool `protobuf:"varint,25,opt,name=huge_pages,json=hugePages,proto3" json:"huge_pages,omitempty"`
 	// A Kubernetes pod that the node's own kubelet is to run, in place of an image and a command. Only request, priority, notice,
-	// deadline, labels and team go with it. Needs a grant with takes_pods.
-	PodUid        string `protobuf:"bytes,30,opt,name=pod_uid,json=podUid,proto3" json:"pod_uid,omitempty"`
+	// deadline, patience, labels and team go with it. Needs a grant with takes_pods.
+	PodUid string `protobuf:"bytes,30,opt,name=pod_uid,json=podUid,proto3" json:"pod_uid,omitempty"`
+	// How long it may wait out a surge with under a third of its CPU request, before it is killed to run elsewhere: 2 minutes to
+	// 24 hours. Unset means its pool's. In a pool that does not overcommit, no container waits.
+	Patience      *durationpb.Duration `protobuf:"bytes,35,opt,name=patience,proto3" json:"patience,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1051,13 @@ func (x *Spec) GetPodUid() string {
 		return x.PodUid
 	}
 	return ""
+}
+
+func (x *Spec) GetPatience() *durationpb.Duration {
+	if x != nil {
+		return x.Patience
+	}
+	return nil
 }
 
 // A file, or an empty folder, that a container starts with.
@@ -1589,7 +1599,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12*\n" +
 	"\x05quota\x18\x04 \x01(\v2\x14.sublet.v1.ResourcesR\x05quota\x12&\n" +
 	"\fmax_priority\x18\x05 \x01(\x05H\x00R\vmaxPriority\x88\x01\x01B\x0f\n" +
-	"\r_max_priority\"\x91\a\n" +
+	"\r_max_priority\"\xc8\a\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x12\n" +
@@ -1617,7 +1627,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\fstream_stdin\x18\x15 \x01(\bR\vstreamStdin\x12\x1d\n" +
 	"\n" +
 	"huge_pages\x18\x19 \x01(\bR\thugePages\x12\x17\n" +
-	"\apod_uid\x18\x1e \x01(\tR\x06podUid\x1a6\n" +
+	"\apod_uid\x18\x1e \x01(\tR\x06podUid\x125\n" +
+	"\bpatience\x18# \x01(\v2\x19.google.protobuf.DurationR\bpatience\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
@@ -1771,19 +1782,20 @@ var file_sublet_v1_types_proto_depIdxs = []int32{
 	18, // 13: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
 	18, // 14: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
 	17, // 15: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
-	5,  // 16: sublet.v1.Container.request:type_name -> sublet.v1.Resources
-	1,  // 17: sublet.v1.Container.state:type_name -> sublet.v1.State
-	13, // 18: sublet.v1.Container.end:type_name -> sublet.v1.End
-	4,  // 19: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
-	19, // 20: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
-	3,  // 21: sublet.v1.End.reason:type_name -> sublet.v1.Reason
-	14, // 22: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
-	2,  // 23: sublet.v1.End.cause:type_name -> sublet.v1.Cause
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	18, // 16: sublet.v1.Spec.patience:type_name -> google.protobuf.Duration
+	5,  // 17: sublet.v1.Container.request:type_name -> sublet.v1.Resources
+	1,  // 18: sublet.v1.Container.state:type_name -> sublet.v1.State
+	13, // 19: sublet.v1.Container.end:type_name -> sublet.v1.End
+	4,  // 20: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
+	19, // 21: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
+	3,  // 22: sublet.v1.End.reason:type_name -> sublet.v1.Reason
+	14, // 23: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
+	2,  // 24: sublet.v1.End.cause:type_name -> sublet.v1.Cause
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_types_proto_init() }

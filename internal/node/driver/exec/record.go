@@ -67,6 +67,7 @@ type record struct {
 	Priority      int32
 	Notice        time.Duration
 	Deadline      time.Duration
+	Patience      time.Duration `json:",omitempty"`
 	Started       mono.Time
 	PID           int               // The waiter's.
 	Birth         string            // The waiter's start time, which tells it from a later process with its PID.

@@ -70,6 +70,7 @@ func (h *Host) Advance() {
 			if h.Now.Sub(k.Started) > time.Minute {
 				k.Denied -= *oldest
 			}
+			k.WaitingSince = host.WaitingSince(h.Now, k, k.WaitingSince)
 		case k.Phase == host.Dying && k.ID != h.Stuck && h.Now.Sub(k.Since) >= h.FreeTime:
 			k.Phase, k.Since, k.Memory = host.Gone, h.Now, 0
 		}
@@ -142,7 +143,7 @@ func (h *Host) Enforce(l host.Limits) error {
 func (h *Host) Start(id container.ID, spec *container.Spec) error {
 	h.Starts = append(h.Starts, id)
 	h.containers = append(h.containers, host.Container{
-		ID: id, Request: spec.Request, Priority: spec.Priority, Notice: spec.Notice, Deadline: spec.Deadline,
+		ID: id, Request: spec.Request, Priority: spec.Priority, Notice: spec.Notice, Deadline: spec.Deadline, Patience: spec.Patience,
 		Started: h.Now, Since: h.Now, Memory: spec.Request.Memory, Huge: spec.Request.Memory, Collapsed: true,
 	})
 	return nil

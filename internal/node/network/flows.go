@@ -3,7 +3,6 @@
 package network
 
 import (
-	"cmp"
 	"net"
 	"sync"
 	"time"
@@ -11,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
+
+	"sublet.example/sublet/internal/node/network/egress"
 )
 
 // The kernel signals no acknowledgement, so a flow that owes bytes looks for one, at first soon and then less often.
@@ -106,7 +107,7 @@ func (s *flows) removeLocked(f *flow) {
 func (s *flows) settleLocked(f *flow) {
 	reset := false
 	if !f.closed && f.arrived < f.taken {
-		if info, err := tcpInfo(f.outer); err == nil {
+		if info, err := egress.Info(f.outer); err == nil {
 			if reset = info.State == unix.BPF_TCP_CLOSE; info.Bytes_acked > f.arrived {
 				f.arrived, s.moved = info.Bytes_acked, true
 			}
@@ -178,13 +179,4 @@ func (s *flows) await(patience time.Duration) {
 		s.report.set(beatAt, beat)
 		time.Sleep(lastLook)
 	}
-}
-
-func tcpInfo(conn *net.TCPConn) (info *unix.TCPInfo, err error) {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	closed := raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
-	return info, cmp.Or(closed, err)
 }

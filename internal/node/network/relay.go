@@ -26,6 +26,8 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 	"gvisor.dev/gvisor/pkg/waiter"
+
+	"sublet.example/sublet/internal/node/network/egress"
 )
 
 // The bounds on one container.
@@ -37,6 +39,9 @@ const (
 )
 
 var packets = sync.Pool{New: func() any { return new([1 << 16]byte) }}
+
+// pacer is shared by all containers, since they share the way to a destination.
+var pacer egress.Pacer
 
 // relay turns one container's packets into connections from the node.
 type relay struct {
@@ -157,7 +162,10 @@ func (r *relay) connect(request *tcp.ForwarderRequest) {
 	}
 	inner := gonet.NewTCPConn(&queue, endpoint)
 	defer inner.Close()
+	open, closed := context.WithCancel(context.Background())
+	defer closed()
 	reset := func() {
+		closed()
 		endpoint.Abort()
 		_ = outer.Close()
 		r.flows.remove(flow)
@@ -174,7 +182,7 @@ func (r *relay) connect(request *tcp.ForwarderRequest) {
 	defer queue.EventUnregister(&aborted)
 	var sending sync.WaitGroup
 	sending.Go(func() {
-		sent, err := io.Copy(outer, inner)
+		sent, err := io.Copy(pacer.Pace(open, outer), inner)
 		if err != nil {
 			reset()
 			return
@@ -249,6 +257,9 @@ func (r *relay) associate(request *udp.ForwarderRequest) bool {
 				timer.Reset(idle)
 			}
 			_, _ = dst.Write(datagram[:n])
+			if socket, outward := dst.(*net.UDPConn); outward {
+				egress.AwaitDatagrams(socket)
+			}
 		}
 	}
 	go pass(outer, inner, 1)

@@ -1,0 +1,60 @@
+//go:build linux
+
+package daemon
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/vishvananda/netlink"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+)
+
+func TestBatchsUploadsLeaveNoQueueForAServiceToWaitIn(t *testing.T) {
+	if os.Getenv("SUBLET_TEST_EMULATED") != "" {
+		t.Skip("an emulated machine can't fill a link")
+	}
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	const bytesASecond, samples = 2 << 20, 41
+	uplink := sure(netlink.LinkByName("uplink"))
+	sure(0, netlink.QdiscAdd(&netlink.Tbf{
+		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: uplink.Attrs().Index, Parent: netlink.HANDLE_ROOT},
+		Rate:       bytesASecond, Limit: bytesASecond, Buffer: netlink.Xmittime(bytesASecond, 16<<10),
+	}))
+	queued := make(chan uint32, samples)
+	w.onFarMachine(func() {
+		serveEach(sure(net.Listen("tcp", ":7001")), func(conn net.Conn) {
+			for {
+				if _, err := io.CopyN(io.Discard, conn, 64<<10); err != nil {
+					return
+				}
+				queued <- sure(netlink.QdiscList(uplink))[0].Attrs().Statistics.Queue.Backlog
+			}
+		})
+	})
+	c := newCluster(t, 2)
+	c.launch()
+	for i := range 4 {
+		id := container.ID(fmt.Sprint("uploader-", i))
+		c.visit(id, "await,"+c.File("go"), "upload,tcp,"+farV4+":7001")
+		c.hear(id, "waiting")
+	}
+	c.Signal("go")
+	linuxtest.Patiently(t, "enough has arrived", func() bool { return len(queued) == samples })
+	var queues []uint32
+	for range samples {
+		queues = append(queues, <-queued*1000/bytesASecond)
+	}
+	if slices.Sort(queues); queues[samples/2] > 12 {
+		t.Errorf("the link's queue was %v ms", queues)
+	}
+}

@@ -1,0 +1,192 @@
+//go:build linux
+
+package egress
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// remembered is how long a destination's pace outlasts its connections, and how long its shortest round trip stands.
+	remembered = time.Minute
+	// burstOf is how much unused time may be made up for. A timer is often a millisecond late.
+	burstOf = 2 * time.Millisecond
+	// mayGoUnanswered is how many segments a receiver may leave unacknowledged for 40 ms, on a path with no queue.
+	mayGoUnanswered = 2
+	// lossOf is the share of bytes that must be sent again for a path to count as full. A policer drops, and makes no queue.
+	lossOf = 0.02
+)
+
+// Pacer paces the connections of one process. Its zero value is ready, and any goroutine may use it.
+type Pacer struct {
+	mu      sync.Mutex
+	paths   map[netip.Addr]*path
+	sending atomic.Int32 // The paths whose pace holds a writer back.
+}
+
+// path is the way to one destination.
+type path struct {
+	pacer *Pacer
+	users int // The Pacer's lock guards it.
+
+	turn     chan struct{} // Writers take turns, so that a new rate holds at once, however many wait.
+	limiter  *rate.Limiter
+	heldBack atomic.Bool // A writer has waited for the limiter since the last probe.
+
+	probing sync.Mutex // It is held for a whole probe, and guards the rest.
+	pace    pace
+	empty   time.Duration // The shortest round trip, as of emptyAt.
+	emptyAt time.Time
+}
+
+// Writer writes to a connection at the pace of its destination.
+type Writer struct {
+	ctx     context.Context
+	conn    *net.TCPConn
+	path    *path
+	segment int
+
+	sent, resent uint64 // As of its last probe.
+}
+
+// Pace returns a writer whose waits end with ctx, which must end when the connection does.
+func (p *Pacer) Pace(ctx context.Context, conn *net.TCPConn) *Writer {
+	to := conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.paths == nil {
+		p.paths = map[netip.Addr]*path{}
+	}
+	way := p.paths[to]
+	if way == nil {
+		const firstBurst = 16 << 10 // About TCP's own.
+		way = &path{pacer: p, turn: make(chan struct{}, 1), pace: newPace(), limiter: rate.NewLimiter(rate.Limit(firstRate), firstBurst)}
+		p.paths[to] = way
+	}
+	way.users++
+	context.AfterFunc(ctx, func() { time.AfterFunc(remembered, func() { p.leave(to) }) })
+	return &Writer{ctx: ctx, conn: conn, path: way}
+}
+
+func (p *Pacer) leave(to netip.Addr) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.paths[to].users--
+	if p.paths[to].users == 0 {
+		delete(p.paths, to)
+	}
+}
+
+func (w *Writer) Write(b []byte) (written int, _ error) {
+	if w.segment == 0 {
+		info, err := Info(w.conn)
+		if err != nil {
+			return 0, err
+		}
+		w.segment = int(info.Snd_mss)
+	}
+	for written < len(b) {
+		piece, err := w.path.await(w.ctx, len(b)-written, w.segment)
+		if err != nil {
+			return written, err
+		}
+		n, err := w.conn.Write(b[written : written+piece])
+		written += n
+		if err != nil {
+			return written, err
+		}
+		if w.path.probing.TryLock() {
+			w.probe()
+		}
+	}
+	return written, nil
+}
+
+// await returns how many of so many bytes may now be written.
+func (p *path) await(ctx context.Context, most, segment int) (piece int, _ error) {
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	now, burst := time.Now(), int(float64(p.limiter.Limit())*burstOf.Seconds())
+	piece = min(most, max(burst/2, (mayGoUnanswered+2)*segment)) // A smaller one would show no queue.
+	p.limiter.SetBurstAt(now, piece+burst)
+	wait := p.limiter.ReserveN(now, piece).DelayFrom(now)
+	if wait == 0 {
+		return piece, nil
+	}
+	p.heldBack.Store(true)
+	p.pacer.sending.Add(1)
+	defer p.pacer.sending.Add(-1)
+	return piece, mono.Sleep(ctx, wait)
+}
+
+// probe sees whether what the connection has sent by now arrives in time. It does not wait, and unlocks probing once it knows.
+func (w *Writer) probe() {
+	p := w.path
+	before, err := Info(w.conn)
+	if err != nil || before.Bytes_sent == w.sent { // One that waits to send a lost segment again would be late time after time.
+		p.probing.Unlock()
+		return
+	}
+	if own := time.Duration(before.Min_rtt) * time.Microsecond; own <= p.empty || time.Since(p.emptyAt) > remembered {
+		p.empty, p.emptyAt = own, time.Now()
+	}
+	time.AfterFunc(patience(min(p.empty, time.Second)), func() { // A connection with no sample yet gives over an hour.
+		defer p.probing.Unlock()
+		after, err := Info(w.conn)
+		switch heldBack := p.heldBack.Swap(false); {
+		case err == nil && w.congested(before, after): // One that is closed by now has had all acknowledged, or was reset.
+			p.pace.late(leastRate / Rate(max(1, p.pacer.sending.Load())))
+		case heldBack:
+			p.pace.inTime()
+		}
+		p.limiter.SetLimit(rate.Limit(p.pace.rate))
+	})
+}
+
+func (w *Writer) congested(before, after *unix.TCPInfo) bool {
+	sent, resent := after.Bytes_sent-w.sent, after.Bytes_retrans-w.resent
+	w.sent, w.resent = after.Bytes_sent, after.Bytes_retrans
+	underWay, arrived := before.Unacked-before.Sacked, after.Delivered-before.Delivered
+	return underWay > arrived+mayGoUnanswered || float64(resent) > lossOf*float64(sent)
+}
+
+// Info returns the kernel's figures of a connection.
+func Info(conn *net.TCPConn) (info *unix.TCPInfo, err error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	if closed := raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) }); closed != nil {
+		return nil, closed
+	}
+	return info, err
+}
+
+// AwaitDatagrams returns once little of what a UDP socket has sent is left in the node's own queues, or it is closed. Nothing
+// acknowledges a datagram, so a queue beyond the node can't be seen.
+func AwaitDatagrams(conn *net.UDPConn) {
+	const little = 16 << 10
+	raw, err := conn.SyscallConn()
+	for err == nil {
+		queued := 0
+		err = raw.Control(func(fd uintptr) { queued, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }) // It can't fail on an open socket.
+		if queued <= little {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+}

@@ -1,0 +1,139 @@
+//go:build linux
+
+package egress
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+)
+
+// replies times so many of a service's replies, and returns those times in rising order.
+func replies(reply func() time.Duration, n int) (times []time.Duration) {
+	for range n {
+		time.Sleep(5 * time.Millisecond)
+		times = append(times, reply())
+	}
+	slices.Sort(times)
+	return times
+}
+
+// sampling is a destination that notes a link's queue after each 64 KiB.
+func sampling(l *link, far io.Reader, samples int) (queues []time.Duration) {
+	for range samples {
+		must(io.CopyN(io.Discard, far, 64<<10))
+		queues = append(queues, l.queue())
+	}
+	slices.Sort(queues)
+	return queues
+}
+
+// The queue is read in bytes, which a slow machine can only make fewer.
+func TestUploadsKeepTheQueueShort(t *testing.T) {
+	for name, addresses := range map[string]int{"to one host": 1, "to many": 8} {
+		t.Run(name, func(t *testing.T) {
+			l := newLink(t)
+			l.narrow(l.router, shape{50 * megabit, 200 * time.Millisecond})
+			for i := range 7 {
+				l.upload(t.Context(), i%addresses, true, io.Discard)
+			}
+			far, arrived := io.Pipe()
+			defer far.Close()
+			l.upload(t.Context(), addresses-1, true, arrived)
+			if queues := sampling(l, far, 21); queues[10] > 15*time.Millisecond {
+				t.Errorf("the queue was %v", queues)
+			}
+		})
+	}
+}
+
+func TestDatagramsKeepTheNodesOwnQueueShort(t *testing.T) {
+	l := newLink(t)
+	l.narrow(l.node, shape{20 * megabit, time.Second})
+	var near, far *net.UDPConn
+	must(0, in(l.far, func() { far = must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(10, 3, 0, 1)})) }))
+	defer far.Close()
+	must(0, in(l.node, func() { near = must(net.DialUDP("udp", nil, far.LocalAddr().(*net.UDPAddr))) }))
+	defer near.Close()
+	for range 500 {
+		must(near.Write(make([]byte, 1400)))
+		AwaitDatagrams(near)
+	}
+	if queue := l.queue(); queue > 10*time.Millisecond {
+		t.Errorf("the queue is %v", queue)
+	}
+}
+
+// BenchmarkUpload measures what batch gets of a link, and a service's latency beside it. Each iteration is 20 of the service's replies.
+func BenchmarkUpload(b *testing.B) {
+	for _, c := range []struct {
+		name string
+		shape
+		flows, addresses int
+	}{
+		{"100M", shape{100 * megabit, 100 * time.Millisecond}, 1, 1},
+		{"100M-32-flows", shape{100 * megabit, 100 * time.Millisecond}, 32, 1},
+		{"100M-32-hosts", shape{100 * megabit, 100 * time.Millisecond}, 32, 32},
+		{"100M-no-queue", shape{100 * megabit, 0}, 4, 1},
+		{"10M", shape{10 * megabit, 100 * time.Millisecond}, 4, 1},
+		{"2G", shape{2000 * megabit, 50 * time.Millisecond}, 8, 2},
+		{"unshaped", shape{}, 1, 1},
+	} {
+		for _, paced := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%s/paced=%v", c.name, paced), func(b *testing.B) {
+				l, arrived := newLink(b), new(tally)
+				if c.rate > 0 {
+					l.narrow(l.router, c.shape)
+				}
+				reply := l.service()
+				for i := range c.flows {
+					l.upload(b.Context(), i%c.addresses, paced, arrived)
+				}
+				var times []time.Duration
+				for arrived.Store(0); b.Loop(); {
+					times = append(times, replies(reply, 20)...)
+				}
+				slices.Sort(times)
+				b.ReportMetric(float64(arrived.Load())/float64(megabit)/b.Elapsed().Seconds(), "Mbit/s")
+				b.ReportMetric(times[len(times)/2].Seconds()*1000, "p50-ms")
+				b.ReportMetric(times[len(times)*99/100].Seconds()*1000, "p99-ms")
+				b.ReportMetric(0, "ns/op")
+			})
+		}
+	}
+}
+
+// BenchmarkYield measures how soon a service that wants all of a link has nine tenths of it, and how soon batch has half of it again.
+func BenchmarkYield(b *testing.B) {
+	const rate, window, giveUp = 100 * megabit, 100 * time.Millisecond, 5 * time.Second
+	l, batch := newLink(b), new(tally)
+	l.narrow(l.router, shape{rate, 100 * time.Millisecond})
+	for i := range 16 {
+		l.upload(b.Context(), i%4, true, batch)
+	}
+	untilHas := func(arrived *tally, share float64) (took time.Duration) {
+		for last := int64(0); float64(last) < share*float64(rate)*window.Seconds() && took < giveUp; took += window {
+			arrived.Store(0)
+			time.Sleep(window)
+			last = arrived.Load()
+		}
+		return took
+	}
+	var yield, back time.Duration
+	for untilHas(batch, 0.5); b.Loop(); {
+		surge, end := context.WithCancel(b.Context())
+		service := new(tally)
+		l.upload(surge, 0, false, service)
+		yield = max(yield, untilHas(service, 0.9))
+		time.Sleep(time.Second)
+		end()
+		back = max(back, untilHas(batch, 0.5))
+	}
+	b.ReportMetric(yield.Seconds(), "s-to-yield")
+	b.ReportMetric(back.Seconds(), "s-to-return")
+	b.ReportMetric(0, "ns/op")
+}

@@ -1,0 +1,67 @@
+// Package egress lends batch what the services leave of a node's way out. It needs neither the link's speed, which a virtual
+// machine is not told, nor a change to the node's queueing disciplines.
+//
+// TCP fills the queue before the slowest link, and a service's packets then wait in it. So batch's bytes for each destination are
+// paced, and the pace falls whenever they are acknowledged later than an empty path would allow. When a service sends more, a queue
+// forms, and batch gives way until it is gone. journal/lending-the-network.md has the trials.
+package egress
+
+import (
+	"math"
+	"time"
+)
+
+// Rate is bytes a second.
+type Rate float64
+
+const (
+	// firstRate is what a new destination starts at. It rises by mostRise with each probe until one is late.
+	firstRate Rate = 1 << 20
+	// leastRate is left to all destinations together, so that no connection times out.
+	leastRate Rate = 128 << 10
+
+	// Above the safe rate it rises by leastRise, and by twice as much after each steadyFor probes that were in time.
+	leastRise, mostRise, steadyFor = 1.0 / 64, 0.5, 6
+	// It falls by leastFall at a late probe, and by that much more at each further one in a row, up to mostFall.
+	leastFall, mostFall = 0.05, 0.5
+)
+
+// patience returns how long an acknowledgement may take, on a path whose round trip is so long when it is empty.
+func patience(empty time.Duration) time.Duration {
+	const queueing, jitter = 2 * time.Millisecond, 8 // The second is parts of the round trip.
+	return empty + empty/jitter + queueing
+}
+
+// pace is the rate for one destination.
+type pace struct {
+	rate       Rate
+	safe       Rate // A little under the rate at which the last queue began. A queue drains far below that, so the way back is quick.
+	rise, fall float64
+	steady     int
+}
+
+func newPace() pace { return pace{rate: firstRate, safe: Rate(math.Inf(1))} }
+
+// inTime takes a probe that met no queue, while the rate held a writer back.
+func (p *pace) inTime() {
+	p.fall = 0
+	if p.rate < p.safe {
+		p.rise = min(mostRise, float64(p.safe/p.rate)-1)
+		p.rate = min(p.safe, p.rate*(1+mostRise))
+		return
+	}
+	p.rise = min(mostRise, leastRise*math.Exp2(float64(p.steady)/steadyFor))
+	p.rate *= Rate(1 + p.rise)
+	p.steady++
+}
+
+// late takes a probe that met a queue, or loss.
+func (p *pace) late(least Rate) {
+	if p.fall == 0 {
+		p.rate /= Rate(1 + p.rise/2) // The path's limit was passed somewhere in the last rise.
+		p.safe = p.rate
+	}
+	p.safe *= 1 - leastFall // The longer a queue lasts, the further the rate was over the limit.
+	p.fall = min(p.fall+leastFall, mostFall)
+	p.rate, p.rise, p.steady = max(least, p.rate*Rate(1-p.fall)), 0, 0
+}

@@ -51,3 +51,15 @@ func TestOneTaskShowsThatItsJobOutgrowsHugePages(t *testing.T) {
 	w.settle()
 	w.want(job, Succeeded, 1)
 }
+
+func TestATaskWithAStreamedInputNeverRisksARerun(t *testing.T) {
+	w, spec := newWorld(t, 0), queuetest.JobSpec()(0)
+	spec.StreamStdin, spec.HugePages = true, true
+	w.settle()
+	w.lend("n", 2, 1, false)
+	id := w.submit(spec)
+	w.settle()
+	if w.want(id, Running, 0); w.lastSpec.HugePages {
+		t.Error("it started in huge pages")
+	}
+}

@@ -79,11 +79,11 @@ func (c *Core) specToRun(t *task) *container.Spec {
 	if team == DefaultTeam {
 		team = ""
 	}
-	if !resumes(spec) && !t.job.Listed && priority == spec.Priority && team == spec.Team && t.startsHuge() == spec.HugePages {
+	if !resumes(spec) && !t.job.Listed && priority == spec.Priority && team == spec.Team && t.startsHuge(spec) == spec.HugePages {
 		return spec
 	}
 	own := *spec
-	own.Team, own.HugePages = team, t.startsHuge()
+	own.Team, own.HugePages = team, t.startsHuge(spec)
 	if own.Priority = priority; resumes(spec) {
 		own.CheckpointKey, own.CheckpointAfter = CheckpointKey(c.queue, t.id), t.saver()
 	}

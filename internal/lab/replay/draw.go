@@ -73,7 +73,7 @@ func Draw(seed uint64) Trial {
 	if seed > onePoolSeeds {
 		mischief.TwoPools, mischief.Policies = true, d.poolChanges(healed)
 	}
-	return Trial{Seed: seed, Scenario: text.String(), Mischief: mischief}
+	return Trial{Seed: seed, Scenario: withPagesBy(seed, text.String()), Mischief: mischief}
 }
 
 func (t Trial) String() string { return fmt.Sprintf("%s# and: %+v\n", t.Scenario, t.Mischief) }
@@ -248,4 +248,9 @@ func (d dice) poolChanges(healed time.Duration) []PolicyChange {
 		changes = append(changes, PolicyChange{at, pick(d, split(rule(), rule()), split(rule(), rule()), "")})
 	}
 	return append(changes, PolicyChange{healed, split("", "")})
+}
+
+// withPagesBy gives each even seed a machine on which no heap starts huge, as where the kernel has no huge pages to give.
+func withPagesBy(seed uint64, scenario string) string {
+	return strings.Replace(scenario, "\nbatch:\n", fmt.Sprintf("\nbatch:\n  born_huge: %t\n", seed%2 == 1), 1)
 }

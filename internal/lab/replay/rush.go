@@ -28,7 +28,7 @@ func DrawRush(seed uint64) Trial {
 		fmt.Fprintf(&text, "    - {share: %v, cpu: %v, memory: %.0fMi, median: %vs, sigma: 0.9, max: 4m}\n",
 			kind.share, size*kind.cpu, 1024*min(size*hunger*kind.gib, 32), pick(d, 0.5, 1, 1, 2)*kind.seconds)
 	}
-	return Trial{Seed: seed, Scenario: text.String()}
+	return Trial{Seed: seed, Scenario: withPagesBy(seed, text.String())}
 }
 
 // surging returns a group whose services take so long to reach their peak of CPU, and so many seconds to reach that of memory.

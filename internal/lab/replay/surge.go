@@ -19,7 +19,7 @@ func DrawSurge(seed uint64) Trial {
 	for _, group := range []string{f.jump(), f.spikes(), f.rollout(), f.tasks(), f.agentFaults()} {
 		text.WriteString(group)
 	}
-	return Trial{Seed: seed, Scenario: text.String(), MayStandEmpty: true}
+	return Trial{Seed: seed, Scenario: withPagesBy(seed, text.String()), MayStandEmpty: true}
 }
 
 // surgeFleet is what the groups of one surge share.

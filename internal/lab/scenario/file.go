@@ -202,9 +202,10 @@ func readPoints(v value) []Point {
 }
 
 func readBatch(v value) Batch {
-	key := v.keys("per_hour", "bursts", "tasks", "threads_per_core", "sweep_cost", "fault_cost")
+	key := v.keys("per_hour", "bursts", "tasks", "threads_per_core", "sweep_cost", "fault_cost", "born_huge")
 	b := Batch{
 		ThreadsPerCore: optional(key("threads_per_core"), 1, whole, 0, 64),
+		BornHuge:       switchedOn(key("born_huge")),
 		SweepCost:      optional(key("sweep_cost"), defaultSweepCost, number, 0.1, 100),
 	}
 	b.FaultCost = optional(key("fault_cost"), defaultFaultCost*float64(min(1, b.ThreadsPerCore)), number, 0, 100)

@@ -26,6 +26,8 @@ type Batch struct {
 	SweepCost float64
 	// FaultCost is the core-seconds that a task takes to touch a new GiB, before which that can't be made huge. Zero means no wait.
 	FaultCost float64
+	// BornHuge lets a task that [HeedsAdvice] start in huge pages, where its spec allows.
+	BornHuge bool
 }
 
 // defaultSweepCost is what a GiB cost the sweepers of real runs. It rises to 4.6 on a virtual machine whose host must first back each huge page.
@@ -217,6 +219,13 @@ func HugeShare(spec *container.Spec) float64 {
 	}
 	return leastHuge
 }
+
+// MostBornHuge is the share of a heap that starts in huge pages when it is asked to. Real ones reached 0.84 to 0.99.
+const MostBornHuge = 0.93
+
+// HeedsAdvice reports whether a task's heap starts in huge pages if its node asks for that. The programs that can turn almost
+// wholly huge are those that do, such as a JVM, CPython and sort. A Go program reaches 80%, and does not.
+func HeedsAdvice(spec *container.Spec) bool { return HugeShare(spec) >= 0.9 }
 
 func argument(spec *container.Spec, flag string) string {
 	args := spec.Args

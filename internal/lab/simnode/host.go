@@ -92,9 +92,10 @@ func (m *Machine) Start(id container.ID, spec *container.Spec) error {
 		ID: id, Request: spec.Request, Priority: spec.Priority, Notice: spec.Notice, Deadline: spec.Deadline, Patience: spec.Patience,
 		Started: now, Since: now,
 	})
+	bornHuge := mix.BornHuge && mix.FaultCost > 0 && !m.fleet.Peer && spec.HugePages && scenario.HeedsAdvice(spec)
 	b.lives = append(b.lives, life{
 		timer: m.now + startUp, runTime: runTime.Seconds(), written: written{started: m.At(), ended: Never},
-		pages:  pages{collapsible: scenario.HugeShare(spec), sweepCost: mix.SweepCost, faultCost: mix.FaultCost},
+		pages:  pages{collapsible: scenario.HugeShare(spec), sweepCost: mix.SweepCost, faultCost: mix.FaultCost, bornHuge: bornHuge},
 		denial: denial{countedAt: m.now, odometer: b.odometer},
 	})
 	m.tap.Started(m.At(), id, spec.Request)

@@ -2,6 +2,7 @@ package simnode
 
 import (
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/internal/node/host"
 )
 
@@ -29,6 +30,7 @@ func smallCost(victims float64) float64 {
 type pages struct {
 	held, huge  float64
 	collapsible float64 // The share of held that can become huge.
+	bornHuge    bool    // Most of that needs no collapse.
 	sweepCost   float64 // Core-seconds for each GiB that does.
 	faultCost   float64 // Core-seconds for touching a GiB.
 	unswept     float64 // Core-seconds until a collapse has been over all of it.
@@ -38,9 +40,14 @@ type pages struct {
 	untouched float64 // Core-seconds.
 }
 
-// grow adds small pages. The next pass scans the old small pages again.
+// grow adds pages. The next pass scans the old small pages again.
 func (p *pages) grow(to float64) {
-	p.untouched += (to - p.held) * p.faultCost / gib
+	small := to - p.held
+	if p.bornHuge {
+		huge := small * min(p.collapsible, scenario.MostBornHuge)
+		p.huge, small = p.huge+huge, small-huge
+	}
+	p.untouched += small * p.faultCost / gib
 	p.held, p.lag = to, sweepLag
 	goal := p.collapsible * to
 	p.unswept = ((goal-p.huge)*p.sweepCost + (to-goal)*scanCost) / gib

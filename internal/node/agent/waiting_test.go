@@ -10,8 +10,8 @@ import (
 func TestAReportCountsTheContainersThatWaitForCPU(t *testing.T) {
 	s := newStory(t, size(16, 64), size(6, 38))
 	s.fill(2, container.Spec{Request: size(1, 4)})
-	containers := s.host.Containers()
-	containers[0].Denied, containers[1].Denied = 45*time.Second, 30*time.Second
+	k := &s.host.Containers()[0]
+	k.Denied, k.WaitingSince = 45*time.Second, s.host.Now
 	s.run(2 * time.Second)
 	if got := s.last.Usage.Waiting; got != 1 {
 		t.Errorf("it counts %d", got)

@@ -3,6 +3,7 @@ package metal
 import (
 	"cmp"
 	"errors"
+	"os"
 	"os/signal"
 	"runtime"
 	"strconv"
@@ -46,7 +47,11 @@ func runTask(args []string) error {
 	if err := cmp.Or(badCPU, badMemory, badCopies, badThreads, err); err != nil {
 		return err
 	}
-	keepSmall(region, scenario.HugeShare(&container.Spec{Args: args}))
+	spec := &container.Spec{Args: args}
+	if scenario.HeedsAdvice(spec) && os.Getenv("GLIBC_TUNABLES") != "" { // As the malloc of the programs that it stands for.
+		_ = unix.Madvise(region[:int(float64(len(region))*scenario.MostBornHuge)/hugePage*hugePage], unix.MADV_HUGEPAGE) // A kernel may have no huge pages.
+	}
+	keepSmall(region, scenario.HugeShare(spec))
 	signal.Ignore(unix.SIGTERM)
 	request := grant.MilliCPU(max(1, cpu))
 	work := workOf(&container.Spec{Args: args, Request: grant.Resources{CPU: request}})

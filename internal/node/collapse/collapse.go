@@ -103,6 +103,7 @@ type walk struct {
 	meter    *cgroup.Meter
 	flags    *os.File    // The kernel's flags for each physical page.
 	limit    grant.Bytes // The container's. Once it runs, only its sweeper writes that.
+	inner    innerLimit  // That of the present process.
 	failures int
 	ended    bool
 
@@ -151,6 +152,8 @@ func (w *walk) process(pid int) (err error) {
 		return err
 	}
 	defer p.close()
+	w.inner = innerLimitOf(w.Group, pid)
+	defer w.inner.close()
 	defer func() { err = cmp.Or(err, w.await(0)) }()
 	left := w.From.Left
 	if pid != w.From.PID {
@@ -210,7 +213,7 @@ func (w *walk) block(p *process, at uintptr) error {
 	if err != nil {
 		return err
 	}
-	if usage.Used-usage.Dirty+grant.Bytes(1+w.underWay)*leastRoom > w.limit {
+	if room := grant.Bytes(1+w.underWay) * leastRoom; usage.Used-usage.Dirty+room > w.limit || w.inner.lacks(room) {
 		if w.underWay > 0 { // There may be room for one at a time.
 			w.AtOnce = 1
 			return w.block(p, at)
@@ -237,7 +240,7 @@ func (w *walk) count(o outcome) error {
 	case o.err == nil:
 		w.Collapsed, w.failures = w.Collapsed+o.present, 0
 		if w.limit += holes; holes > 0 {
-			return w.Group.SetMemory(w.limit)
+			return errors.Join(w.Group.SetMemory(w.limit), w.inner.raise(holes))
 		}
 	case errors.Is(o.err, unix.ENOMEM), errors.Is(o.err, unix.EBUSY):
 		if w.failures++; w.failures != mostFailures {

@@ -133,6 +133,10 @@ func (c *Container) countInodesLocked() {
 	const forAPageTable, inodeSize = 128, grant.KiB // The first is bytes of memory for each of the kernel's, at the least.
 	u := &c.usage
 	kernel := max(0, u.Used-u.Anonymous-u.Dirty-u.Anonymous/forAPageTable-blur)
+	if c.Group.Nested && c.state.Phase < host.Dying { // A pod may have any number of tmpfs mounts, so all of it is taken for their files.
+		c.state.Inodes = kernel
+		return
+	}
 	every := host.Step
 	if apart(kernel, c.inodesOf) < grant.MiB { // It may be the stacks of many threads, which make the listing below dear.
 		every = 10 * time.Second

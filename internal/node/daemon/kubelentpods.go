@@ -20,6 +20,9 @@ import (
 // sublet-*.slice would lie inside that.
 const defaultBatchName, batchSlice = "sublet", "lent" + poddriver.SliceSuffix
 
+// chartsCerts, in the state folder, is where the Helm chart keeps a node's certificate.
+const chartsCerts = "certs"
+
 // batchName returns that of batch's cgroup in a parent.
 func (s *Settings) batchName(parent cgroup.Group) string {
 	if s.LentPods && s.CgroupName == defaultBatchName {
@@ -66,7 +69,7 @@ func (s *Settings) takePods(cfg *linux.Config, v *survey) (labels map[string]str
 	} else if !s.LentPods {
 		return s.Labels, nil
 	}
-	cfg.Pods, cfg.InPod, cfg.StateFiles = v.kubelet, s.InPod, stateFiles
+	cfg.Pods, cfg.InPod, cfg.StateFiles = v.kubelet, s.InPod, append([]string{chartsCerts}, stateFiles...)
 	labels = map[string]string{}
 	maps.Copy(labels, s.Labels)
 	labels[grant.PodsLabel] = grant.PodsToo

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -102,6 +103,7 @@ func (r *removal) plan(runBase string) func() error {
 		if err := Remove(s.Scope, runBase, s.StateDir, r.stateFiles...); err != nil {
 			return err
 		}
+		_ = os.Remove(filepath.Dir(s.StateDir)) // The kubelet made it for the agent's volume. It stays if anything else is in it.
 		return errors.Join(s.Scope.Parent.Add(os.Getpid()), s.Scope.keeperGroup().Remove())
 	}
 }

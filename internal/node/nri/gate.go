@@ -59,7 +59,7 @@ func (p *Plugin) CreateContainer(_ context.Context, pod *api.PodSandbox, c *api.
 	adjust.AddMount(&api.Mount{Type: "bind", Source: gate.Ticket(), Destination: ticketPath, Options: []string{"bind", "ro", "nosuid", "nodev", "noexec"}})
 	adjust.SetLinuxCgroupsPath(cgroupsPath)
 	adjust.SetLinuxOomScoreAdj(new(firstToBeKilled))
-	return adjust, nil, nil
+	return adjust, nil, tune(adjust, gate, c)
 }
 
 // cgroupsPath returns a container's place in its pod's cgroup, as the runtime's cgroup driver spells it.

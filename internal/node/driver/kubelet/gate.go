@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc64"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,6 +71,15 @@ func (l Layout) Gate(uid string) (*Gate, error) {
 
 // Ticket is a file that the runtime must be made to mount in each container. That fails once the pod has been killed.
 func (g *Gate) Ticket() string { return g.folder.Path(ticketFile) }
+
+// File returns the path of a file with the given content, for the runtime to mount. It lasts as long as the admission.
+func (g *Gate) File(content []byte) (string, error) {
+	path := g.folder.Path(fmt.Sprintf("file-%x", crc64.Checksum(content, crc64.MakeTable(crc64.ECMA))))
+	if _, err := os.Stat(path); err == nil {
+		return path, nil
+	}
+	return path, renameio.WriteFile(path, content, 0o444, renameio.IgnoreUmask(), renameio.WithTempDir(string(g.folder)))
+}
 
 // Create says whether a container may be created now, and notes what a kill must know of it. The kubelet asks again after a refusal.
 func (g *Gate) Create(sandbox Sandbox, id, terminationLog string) error {

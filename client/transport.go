@@ -118,7 +118,7 @@ func (t *transport) checkFence(s api.Session, err error) error {
 
 func (t *transport) Open(tag session.Tag, address string, open api.Open) {
 	t.start(tag, address, "open", func(ctx context.Context, b broker) error {
-		opened, err := openSession(ctx, b, open)
+		opened, err := openSession(ctx, b, open, func() { t.do(func(now mono.Time, core *session.Core) { core.Opening(now, tag) }) })
 		switch code := connect.CodeOf(err); {
 		case err == nil:
 			t.log.Info("session opened", "pool", t.pool, "session", opened.Session.Number, "unfinished", len(opened.Unfinished))
@@ -132,7 +132,7 @@ func (t *transport) Open(tag session.Tag, address string, open api.Open) {
 	})
 }
 
-func openSession(ctx context.Context, b broker, open api.Open) (*api.Opened, error) {
+func openSession(ctx context.Context, b broker, open api.Open, progress func()) (*api.Opened, error) {
 	// A call that has no connection has opened nothing, so the next broker may be asked. The dial goes on, for a later try.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -145,6 +145,7 @@ func openSession(ctx context.Context, b broker, open api.Open) (*api.Opened, err
 	}
 	var whole *api.Opened
 	err = receive(stream, apipb.OpenedFrom, func(part *api.Opened) {
+		progress()
 		if whole == nil {
 			whole = part
 		} else {

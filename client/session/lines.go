@@ -15,11 +15,12 @@ const maxLag = time.Second
 // line is the connection to one broker.
 type line struct {
 	call
-	address string
-	listed  bool          // In the newest list of brokers. One that is not is dropped when its connection ends.
-	up      bool          // Its feed has spoken on the present connection.
-	stamp   api.Stamp     // The newest that it has sent.
-	outbox  []api.Request // To be sent at the end of this Step.
+	address  string
+	listed   bool          // In the newest list of brokers. One that is not is dropped when its connection ends.
+	up       bool          // Its feed has spoken on the present connection.
+	stamp    api.Stamp     // The newest that it has sent.
+	outbox   []api.Request // To be sent at the end of this Step.
+	quickest quickest
 
 	heardAt    mono.Time // When its feed last spoke, or else when the broker was first listed.
 	unanswered int       // Requests sent on the present connection.

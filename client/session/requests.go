@@ -15,11 +15,7 @@ const (
 	// A request counts against the window until it is answered, or for this long. Prompt answers thus pace the
 	// requests to what the brokers can take, while slow ones (a far scheduler, a frozen broker) can't stop the rest.
 	windowSpan = 100 * time.Millisecond
-	// minWindow keeps a burst's answers prompt.
-	minWindow = 800
-	// nodesPerSlot grows the window with the fleet.
-	nodesPerSlot = 48
-	// mostWindows bounds the unanswered requests, young or old. It allows a full pace through a round trip of 6 s.
+	// mostWindows bounds the unanswered requests, young or old. It allows the pace of minWindow through a round trip of 6 s.
 	mostWindows = 64
 	// answerWithin is when a request is sent again although its line is up. Brokers say "unknown" well before.
 	answerWithin = 10 * time.Second
@@ -47,7 +43,8 @@ type ask struct {
 	index    int         // In requests.asked.
 	line     *line       // Where it was last sent. Nil while it waits for a retry.
 	epoch    grant.Epoch // Of its node's link at that time.
-	due      mono.Time   // When to send it again.
+	sentAt   mono.Time
+	due      mono.Time // When to send it again.
 	failures int
 	sends    int
 	youngTil mono.Time // Zero once it no longer counts against the window.
@@ -61,6 +58,7 @@ type requests struct {
 
 	stops
 	rounds
+	congestion
 
 	spareEntries pool[entry]
 	spareAsks    pool[ask]
@@ -78,9 +76,7 @@ func (c *Core) Window() int {
 
 func (c *Core) openWindow() int { return max(0, min(c.wholeWindow()-c.young, c.room())) }
 
-func (c *Core) room() int { return mostWindows*c.wholeWindow() - len(c.asked) }
-
-func (c *Core) wholeWindow() int { return max(minWindow, len(c.nodes)/nodesPerSlot) }
+func (c *Core) room() int { return mostWindows*minWindow - len(c.asked) }
 
 // Admits reports whether the pool's total leaves room for a request. One that it does not would be refused.
 func (c *Core) Admits(request grant.Resources) bool { return c.total.Admits(c.sum.Add(request)) }
@@ -116,7 +112,7 @@ func (c *Core) AllocateAt(now mono.Time, id container.ID, node *Node, version gr
 	a := c.spareAsks.get()
 	*a = ask{
 		Request: api.Request{ID: id, Node: node.Grant.Node, Version: version, Spec: spec},
-		entry:   e, index: len(c.asked), youngTil: now.Add(windowSpan),
+		entry:   e, index: len(c.asked), youngTil: now.Add(c.span()),
 	}
 	e.ask = a
 	c.asked = append(c.asked, a)
@@ -169,7 +165,7 @@ func (c *Core) post(now mono.Time, a *ask) {
 	}
 	// A final record of the id up to here would have settled it, so each retry can carry a newer cursor.
 	a.Cursor = c.read
-	a.line, a.due = l, now.Add(answerWithin)
+	a.line, a.sentAt, a.due = l, now, now.Add(answerWithin)
 	a.sends++
 	c.observer.Requested(now, &a.Request)
 	l.outbox = append(l.outbox, a.Request)
@@ -200,7 +196,7 @@ func (c *Core) tendRequests(now mono.Time) {
 			if retries--; a.youngTil == 0 {
 				c.young++
 			}
-			a.youngTil = now.Add(windowSpan)
+			a.youngTil = now.Add(c.span())
 			c.post(now, a)
 		}
 	}
@@ -253,6 +249,9 @@ func (c *Core) Answers(now mono.Time, line Tag, answers []api.Answer) {
 		}
 		switch outcome {
 		case api.Acknowledged, api.Refused, api.Conflict:
+			if sent := e.ask.sentAt; e.ask.sends == 1 {
+				c.observe(now, sent, l.quickest.add(now, now.Sub(sent)))
+			}
 			c.settle(now, e, answer)
 		case api.Unknown, api.Unavailable, api.Expired: // A retry carries a cursor that has not expired.
 			if e.ask.line == l {

@@ -36,4 +36,5 @@ func (c *Core) endRound(now mono.Time) {
 		c.nextRound = now.Add(roundEvery)
 	}
 	c.unsent, c.starved = 0, c.Window() < c.fullRound()
+	c.limiting = c.limiting || c.openWindow() < c.fullRound()
 }

@@ -2,7 +2,7 @@
 // routing, retries of unknown outcomes, and the stream of ends. It has no clock, I/O or goroutine, so the same code
 // runs under package client and under a simulator.
 //
-// A Core has two sides. Its driver calls Step, Opened, Feed, Answers, Ends, Stopped, Failed and Fenced. Its
+// A Core has two sides. Its driver calls Step, Opening, Opened, Feed, Answers, Ends, Stopped, Failed and Fenced. Its
 // scheduler calls Allocate, Stop, Confirm, Resign, Wake and the methods that only read. It is not safe for concurrent use.
 package session
 
@@ -27,8 +27,8 @@ const (
 	silence = 5 * time.Second
 	// patience is how long a call, or a stream's first message, may take: a handshake and a reply, each 3 s late.
 	patience = 15 * time.Second
-	// firstOpen is shorter, so that a standby which asks a frozen broker still takes over within the grants' hold.
-	firstOpen = 10 * time.Second
+	// firstOpen is shorter, since nothing is placed while a broker that is frozen, or whose reply is lost, is waited for.
+	firstOpen = silence
 	// Retries start after firstRetry and double up to lastRetry. A pool has one scheduler, so no jitter is needed.
 	firstRetry = 100 * time.Millisecond
 	lastRetry  = 800 * time.Millisecond
@@ -130,6 +130,13 @@ func (c *Core) open(now mono.Time) {
 		if !c.openTimedOut {
 			c.opening.deadline = now.Add(firstOpen)
 		}
+	}
+}
+
+// Opening takes the news that a part of the reply to an Open has come. That of a large pool takes many seconds.
+func (c *Core) Opening(now mono.Time, tag Tag) {
+	if c.opening.is(tag) {
+		c.opening.deadline = max(c.opening.deadline, now.Add(silence))
 	}
 }
 

@@ -88,6 +88,7 @@ type Placer[T any] struct {
 	grown   fifo[*node] // Nodes that may fit a waiting task.
 	fresh   fifo[*lane] // Lanes that may fit a node that has not grown.
 	claimed []*node
+	run     run
 
 	lent      grant.Resources // The sum of the nodes' targets.
 	lenders   int             // The nodes that lend anything. One that has left stays in nodes.
@@ -241,7 +242,7 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 func (p *Placer[T]) Next(now mono.Time) (task T, node int, ok bool) {
 	p.tend(now)
 	for {
-		l, n := p.match()
+		l, n := p.matchInRuns(now)
 		if l == nil {
 			return task, 0, false
 		}

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 )
 
@@ -23,11 +24,35 @@ const (
 	extraBytes   = 2 << 30
 )
 
-var (
-	pace       atomic.Int64 // The percentage that this package has set, or zero.
-	limit      atomic.Int64
-	puttingOff atomic.Int32 // Calls of PutOff whose collection is not done.
-)
+// setting is what this package wants of the collector, in percent of the live heap.
+var setting struct {
+	sync.Mutex
+	usual      int // Zero unless this package has taken charge.
+	forGarbage int
+	putOff     int
+	puttingOff int // Calls of PutOff whose collection is not done.
+	inForce    int
+}
+
+var limit atomic.Int64
+
+// adjust changes the setting, and tells the runtime, which stops the world for a moment.
+func adjust(change func()) {
+	s := &setting
+	s.Lock()
+	defer s.Unlock()
+	change()
+	if wanted := max(s.usual, s.forGarbage) + min(s.puttingOff, 1)*s.putOff; wanted != s.inForce {
+		s.inForce = wanted
+		debug.SetGCPercent(wanted)
+	}
+}
+
+func inCharge() bool {
+	setting.Lock()
+	defer setting.Unlock()
+	return setting.usual != 0
+}
 
 // CollectSeldom trades memory for fewer collections in this process, unless GOGC says otherwise.
 func CollectSeldom() { setPace(percent) }
@@ -37,15 +62,19 @@ func KeepLean() { setPace(leanPercent) }
 
 func setPace(to int) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(to)
-		pace.Store(int64(to))
+		adjust(func() {
+			if setting.usual == 0 {
+				go followGarbage()
+			}
+			setting.usual = to
+		})
 	}
 }
 
 // Limit has the collector keep this process near a size, unless GOGC or GOMEMLIMIT says otherwise. Zero lifts the limit.
 // It does nothing unless CollectSeldom or KeepLean has taken effect.
 func Limit(bytes int64) {
-	if pace.Load() != 0 && limit.Swap(bytes) != bytes && os.Getenv("GOMEMLIMIT") == "" {
+	if inCharge() && limit.Swap(bytes) != bytes && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(cmp.Or(bytes, math.MaxInt64))
 	}
 }
@@ -53,20 +82,19 @@ func Limit(bytes int64) {
 // PutOff delays the next collection until resume is called, or the extra room is used up. It does nothing unless
 // CollectSeldom or KeepLean has taken effect. GOMEMLIMIT still holds.
 func PutOff() (resume func()) {
-	usual := int(pace.Load())
-	if usual == 0 {
+	if !inCharge() {
 		return func() {}
 	}
-	puttingOff.Add(1)
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	debug.SetGCPercent(usual + int(min(extraPercent, 100*extraBytes/max(1, live[0].Value.Uint64()))))
+	adjust(func() {
+		setting.putOff = int(min(extraPercent, 100*extraBytes/max(1, live[0].Value.Uint64())))
+		setting.puttingOff++
+	})
 	return func() {
 		go func() {
 			runtime.GC() // While there is room. A heap past its goal would stop all that allocates until this was done.
-			if puttingOff.Add(-1) == 0 {
-				debug.SetGCPercent(usual)
-			}
+			adjust(func() { setting.puttingOff-- })
 		}()
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/lab/baseline"
 	"sublet.example/sublet/internal/lab/bench/fleet"
 	"sublet.example/sublet/internal/lab/bench/metal"
@@ -17,6 +18,9 @@ import (
 
 // runNodes is a worker of nodes. It strikes them itself, as the scenario says.
 func (a *assignment) runNodes(ctx context.Context) (err error) {
+	if a.Hollow > 0 {
+		gctune.CollectSeldom()
+	}
 	s, err := a.Source.load()
 	if err != nil {
 		return err

@@ -7,3 +7,20 @@ plugins:
   - local: [go, tool, protoc-gen-connect-go]
     out: proto
     opt: [paths=source_relative, simple]
+  - local: [go, tool, protoc-gen-go-vtproto]
+    out: proto
+    strategy: all
+    opt: [paths=source_relative, features=marshal+unmarshal+size]
+    # Only what each container passes through, with all that it holds.
+    types:
+      - sublet.v1.AllocateRequest
+      - sublet.v1.AllocateResponse
+      - sublet.v1.WatchGrantsResponse
+      - sublet.v1.ReadEndsResponse
+      - sublet.link.v1.Frame
+      - sublet.ledger.v1.Entry
+      - sublet.ledger.v1.Chunk
+      - sublet.ledger.v1.CommitRequest
+      - sublet.ledger.v1.CommitResponse
+      - sublet.ledger.v1.ReadEndsResponse
+      - sublet.scheduler.v1.Row

@@ -21,6 +21,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
+	"sublet.example/sublet/proto/fastproto"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
@@ -76,7 +77,7 @@ func (t *transport) close() {
 func (t *transport) broker(address string) broker {
 	if t.brokers[address] == nil {
 		t.brokers[address] = subletv1connect.NewSchedulerServiceClient(t.http, "https://"+address,
-			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxReply))
+			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxReply), connect.WithCodec(fastproto.Codec{}))
 	}
 	return t.brokers[address]
 }

@@ -26,19 +26,16 @@ func Batches(requests []api.Request) [][]api.Request {
 // AllocateTo builds the message for one of [Batches]. Specs that are alike share a template.
 func AllocateTo(session api.Session, requests []api.Request) *pb.AllocateRequest {
 	m := &pb.AllocateRequest{Session: SessionToken(session)}
-	var templates []*container.Spec
+	shared := templates{byFamily: map[family][]int{}}
 	m.Allocations = Each(requests, func(r api.Request) *pb.Allocation {
 		a := &pb.Allocation{Id: string(r.ID), Node: r.Node, Version: VersionToken(r.Version), Cursor: CursorToken(r.Cursor)}
-		i, changes := findTemplate(templates, r.Spec)
-		if i == len(templates) {
-			templates = append(templates, r.Spec)
-		}
+		i, changes := shared.find(r.Spec)
 		if a.Template = new(uint32(i)); changes != nil {
 			a.Spec = SpecTo(changes)
 		}
 		return a
 	})
-	m.Templates = Each(templates, SpecTo)
+	m.Templates = Each(shared.all, SpecTo)
 	return m
 }
 

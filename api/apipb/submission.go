@@ -17,7 +17,13 @@ const maxFileName = 255
 
 // CheckSubmission is CheckSpec for new work: it also refuses what is sure to fail on any node. A broker can't ask as
 // much. A scheduler may still hold such a spec from an earlier release, and one bad spec fails all of a message.
-func CheckSubmission(s *container.Spec) error {
+func CheckSubmission(s *container.Spec) error { return new(Submissions).Check(s) }
+
+// Submissions checks many in a row. Most share their image, whose name takes longer to parse than all the rest to check.
+type Submissions struct{ goodImage string }
+
+// Check is [CheckSubmission].
+func (all *Submissions) Check(s *container.Spec) error {
 	if s.PodUID != "" {
 		return invalid("pod_uid", "is only for the Kubernetes adapter, which binds the pod to its node")
 	}
@@ -29,7 +35,13 @@ func CheckSubmission(s *container.Spec) error {
 			return invalid(index("outputs", i), "%s", problem)
 		}
 	}
-	return checkImage(s.Image)
+	if s.Image != all.goodImage {
+		if err := checkImage(s.Image); err != nil {
+			return err
+		}
+	}
+	all.goodImage = s.Image
+	return nil
 }
 
 // checkImage leaves out the parser's error, which may quote the name.

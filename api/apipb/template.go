@@ -9,22 +9,34 @@ import (
 	"sublet.example/sublet/container"
 )
 
-// templatesTried bounds the search for a template. A batch seldom mixes more jobs than this.
+// templatesTried bounds the search among the templates of one family.
 const templatesTried = 4
 
-// findTemplate returns the index of a template for s, and what to lay over it, which is nil if they are the same.
-// The index is len(templates) if s should be a template of its own.
-func findTemplate(templates []*container.Spec, s *container.Spec) (int, *container.Spec) {
-	oldest := max(0, len(templates)-templatesTried)
-	if i := slices.Index(templates[oldest:], s); i >= 0 {
-		return oldest + i, nil
+// templates are those of one message. Teams take turns, so a message mixes many jobs.
+type templates struct {
+	all      []*container.Spec
+	byFamily map[family][]int
+}
+
+// family is what specs that are alike will surely share.
+type family struct{ team, image string }
+
+// find returns the index of a template for s, and what to lay over it, which is nil if they are the same.
+// If none is near enough, s becomes one.
+func (t *templates) find(s *container.Spec) (int, *container.Spec) {
+	key := family{s.Team, s.Image}
+	kin := t.byFamily[key]
+	kin = kin[max(0, len(kin)-templatesTried):]
+	if at := slices.IndexFunc(kin, func(i int) bool { return t.all[i] == s }); at >= 0 {
+		return kin[at], nil
 	}
-	for i := len(templates) - 1; i >= oldest; i-- {
-		if changes, ok := difference(templates[i], s); ok && SpecSize(changes) <= SpecSize(s)/2 {
+	for _, i := range slices.Backward(kin) {
+		if changes, ok := difference(t.all[i], s); ok && SpecSize(changes) <= SpecSize(s)/2 {
 			return i, changes
 		}
 	}
-	return len(templates), nil
+	t.all, t.byFamily[key] = append(t.all, s), append(kin, len(t.all))
+	return len(t.all) - 1, nil
 }
 
 // overlay returns base with every field that top sets. It changes neither.

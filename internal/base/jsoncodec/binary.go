@@ -6,23 +6,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/internal/base/entries"
+	"sublet.example/sublet/proto/fastproto"
+	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
 // binary is Connect's Protobuf codec, with a bound on entries.
-type binary struct{}
-
-func (binary) Name() string { return "proto" }
-
-func (b binary) Marshal(v any) ([]byte, error) { return b.MarshalAppend(nil, v) }
-
-// MarshalAppend lets Connect reuse its buffers.
-func (binary) MarshalAppend(to []byte, v any) ([]byte, error) {
-	m, ok := v.(proto.Message)
-	if !ok {
-		return nil, fmt.Errorf("%T is not a message", v)
-	}
-	return proto.MarshalOptions{}.MarshalAppend(to, m)
-}
+type binary struct{ fastproto.Codec }
 
 func (binary) Unmarshal(data []byte, v any) error {
 	m, ok := v.(proto.Message)
@@ -31,6 +20,9 @@ func (binary) Unmarshal(data []byte, v any) error {
 	}
 	if err := entries.CheckProto(data, m.ProtoReflect().Descriptor()); err != nil {
 		return err
+	}
+	if request, ok := m.(*pb.AllocateRequest); ok { // Its reader checks each text.
+		return request.UnmarshalVT(data)
 	}
 	return proto.Unmarshal(data, m)
 }

@@ -12,8 +12,8 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/kube/kubeapi"
 )
 
 func pendingPod() *corev1.Pod {

@@ -38,9 +38,10 @@ func (s *Submission) Seal(scope string) error {
 
 // CheckSubmissions returns the size of some tasks' specs, or what is wrong with one of them.
 func CheckSubmissions(tasks []Submission) (size grant.Bytes, err error) {
+	var specs apipb.Submissions
 	for i, task := range tasks {
 		part := "spec."
-		if err = apipb.CheckSubmission(withLongestKey(task.Spec)); err == nil && task.Key != "" {
+		if err = specs.Check(withLongestKey(task.Spec)); err == nil && task.Key != "" {
 			part, err = "", apipb.CheckID("key", container.ID(task.Key))
 		}
 		if err != nil {

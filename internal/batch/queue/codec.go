@@ -22,7 +22,7 @@ func EncodeSpec(spec *container.Spec) ([]byte, error) {
 // DecodeSpec undoes [EncodeSpec].
 func DecodeSpec(data []byte) (*container.Spec, error) {
 	var m v1.Spec
-	err := proto.Unmarshal(data, &m)
+	err := m.UnmarshalVT(data)
 	return apipb.SpecFrom(&m), err
 }
 
@@ -55,13 +55,13 @@ func encodeRow(t *Task) ([]byte, error) {
 	if t.State.Final() || t.collecting {
 		row.Node = t.Node
 	}
-	return proto.Marshal(row)
+	return row.MarshalVT()
 }
 
 // DecodeRow reads one of the rows of [EncodeChange].
 func DecodeRow(data []byte) (Task, error) {
 	var m pb.Row
-	err := proto.Unmarshal(data, &m)
+	err := m.UnmarshalVT(data)
 	request := grant.Resources{CPU: grant.MilliCPU(m.GetCpuMillis()), Memory: grant.Bytes(m.GetMemoryBytes())}
 	return Task{
 		ID: TaskID(m.GetId()), Job: Job{TaskID(m.GetJob()), m.GetOwner(), Time(m.GetSubmitted()), m.GetTeam(), m.GetListed()},

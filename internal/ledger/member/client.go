@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/raftlog"
+	"sublet.example/sublet/proto/fastproto"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 	"sublet.example/sublet/proto/sublet/ledger/v1/ledgerv1connect"
 )
@@ -122,7 +123,7 @@ func (c *Client) addLocked(p Peer) {
 		return
 	}
 	client, url := &http.Client{Transport: c.transport}, "https://"+p.Address
-	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponse), connect.WithAcceptCompression("gzip", nil, nil))
+	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxResponse), connect.WithCodec(fastproto.Codec{}), connect.WithAcceptCompression("gzip", nil, nil))
 	r := &remote{
 		peer:   p,
 		ledger: ledgerv1connect.NewLedgerServiceClient(client, url, options),

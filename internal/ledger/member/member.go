@@ -23,6 +23,7 @@ import (
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/raftlog"
+	"sublet.example/sublet/proto/fastproto"
 	"sublet.example/sublet/proto/sublet/ledger/v1/ledgerv1connect"
 )
 
@@ -107,7 +108,7 @@ func http2Config() *http.HTTP2Config {
 
 func (m *Member) routes() http.Handler {
 	mux := http.NewServeMux()
-	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequest), connect.WithCompression("gzip", nil, nil))
+	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequest), connect.WithCodec(fastproto.Codec{}), connect.WithCompression("gzip", nil, nil))
 	only := func(roles ...pki.Role) func(string, http.Handler) {
 		return func(path string, handler http.Handler) { mux.Handle(path, m.allow(handler, roles)) }
 	}

@@ -11,11 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/proto/fastproto"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 )
 
@@ -30,8 +29,7 @@ const (
 func writeSnapshot(w io.Writer, s *ledger.Snapshot, at clock) error {
 	var buffer []byte
 	put := func(c *pb.Chunk) (err error) {
-		buffer = protowire.AppendVarint(buffer[:0], uint64(proto.Size(c)))
-		if buffer, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(buffer, c); err == nil {
+		if buffer, err = fastproto.AppendDelimited(buffer[:0], c); err == nil {
 			_, err = w.Write(buffer)
 		}
 		return err
@@ -118,7 +116,7 @@ func loadChunks(into *ledger.Loader, from *bufio.Reader) error {
 	for {
 		parts, err := readParts(from)
 		if err == nil {
-			err = sideBySide(parts, func(p *part) error { return proto.Unmarshal(p.encoded, &p.chunk) })
+			err = sideBySide(parts, func(p *part) error { return p.chunk.UnmarshalVT(p.encoded) })
 		}
 		if err == nil {
 			err = load(into, parts, &adding)

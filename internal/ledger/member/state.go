@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
-
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/mono"
@@ -46,7 +44,7 @@ type state struct {
 // Apply returns a *ledger.Result, or errOldStamp.
 func (s *state) Apply(term uint64, data []byte) (any, error) {
 	var m pb.Entry
-	if err := proto.Unmarshal(data, &m); err != nil {
+	if err := m.UnmarshalVT(data); err != nil {
 		return nil, err
 	}
 	if m.GetFormat() < ledger.Format1 || m.GetFormat() > ledger.Format {

@@ -5,11 +5,9 @@ import (
 	"io"
 	"sync"
 
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/proto/fastproto"
 )
 
 const (
@@ -60,9 +58,7 @@ func (b *batch) add(m Message) {
 
 func (b *batch) writeTo(w io.Writer) (err error) {
 	for _, m := range b.messages {
-		frame := encode(m)
-		b.encoded = protowire.AppendVarint(b.encoded, uint64(proto.Size(frame)))
-		if b.encoded, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(b.encoded, frame); err != nil {
+		if b.encoded, err = fastproto.AppendDelimited(b.encoded, encode(m)); err != nil {
 			return fmt.Errorf("encode: %w", err)
 		}
 	}

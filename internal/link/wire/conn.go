@@ -112,7 +112,10 @@ func (c *Conn) read(frame *linkv1.Frame) error {
 	if err != nil {
 		return err
 	}
-	return proto.Unmarshal(data, frame)
+	if err := frame.UnmarshalVT(data); err != nil || frame.GetReport() != nil || frame.GetOrder() != nil || frame.GetLogChunk() != nil {
+		return err
+	}
+	return proto.Unmarshal(data, frame) // Only this checks that text is UTF-8. For the frequent kinds, decode does.
 }
 
 // Send queues m, to be encoded and written in the background: its callers hold locks that others wait for. It copies

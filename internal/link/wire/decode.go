@@ -61,7 +61,7 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 		err = apipb.CheckID("log_query.id", m.LogQuery.ID)
 	case *linkv1.Frame_LogChunk:
 		c := k.LogChunk
-		m.LogChunk = &link.LogChunk{Tag: c.GetTag(), Offset: c.GetOffset(), Data: c.GetData(), Done: c.GetDone(), Error: c.GetError(), Written: c.GetWritten(), Pool: c.GetPool()}
+		m.LogChunk = &link.LogChunk{Tag: c.GetTag(), Offset: c.GetOffset(), Data: c.GetData(), Done: c.GetDone(), Error: container.Clip(c.GetError()), Written: c.GetWritten(), Pool: c.GetPool()}
 		if len(c.GetData()) > link.MaxLogChunk {
 			err = fmt.Errorf("log_chunk.data: over %d bytes", link.MaxLogChunk)
 		}

@@ -80,11 +80,21 @@ func (r *Rule) set(key, value string) (err error) {
 			err = errors.New("it must be more than 0")
 		}
 	case "hook":
-		if r.hook = value == "yes" || value == "true"; !r.hook && value != "no" && value != "false" {
-			err = errors.New("it must be yes or no")
-		}
+		r.hook, err = parseYes(value)
+	case "realtime":
+		r.RealTime, err = parseYes(value)
 	default:
-		err = errors.New("the keys are cgroup, unit, cpu, memory, name, probe, target and hook")
+		err = errors.New("the keys are cgroup, unit, cpu, memory, name, probe, target, hook and realtime")
 	}
 	return err
+}
+
+func parseYes(value string) (bool, error) {
+	switch value {
+	case "yes", "true":
+		return true, nil
+	case "no", "false":
+		return false, nil
+	}
+	return false, errors.New("it must be yes or no")
 }

@@ -36,7 +36,7 @@ type Settings struct {
 	Labels  map[string]string `mapsep:"," placeholder:"KEY=VALUE" help:"The node's labels, which choose its pool."`
 	Metrics string            `default:"127.0.0.1:7429" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz; off loopback, to viewers over TLS; empty for nowhere (default: ${default})."`
 
-	Services    []Rule `group:"Services" placeholder:"RULE" help:"The services to protect, such as 'unit=web.service cpu=4 memory=8Gi' or 'cgroup=kubepods.slice/*/*'. Keys: unit or cgroup, cpu, memory, name, probe, target, hook. The first rule that matches stands."`
+	Services    []Rule `group:"Services" placeholder:"RULE" help:"The services to protect, such as 'unit=web.service cpu=4 memory=8Gi' or 'cgroup=kubepods.slice/*/*'. Keys: unit or cgroup, cpu, memory, name, probe, target, hook, realtime. The first rule that matches stands."`
 	MemoryFloor Size   `group:"Services" default:"0" help:"Free memory below which the service scheduler evicts its own work. Sublet's reserve lies above it."`
 
 	Kubernetes

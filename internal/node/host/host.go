@@ -97,6 +97,8 @@ type Service struct {
 	Memory grant.Bytes
 	// Held says that it is placed, and that a hook holds its start until Limits.Clearing is false.
 	Held bool
+	// RealTime says that its threads have real-time priority at this moment, so that none waits for batch.
+	RealTime bool
 	// P99 is a latency probe's reading over the last second, and P99Target its goal. Zero means no probe.
 	P99, P99Target time.Duration
 }

@@ -47,7 +47,8 @@ type Found struct {
 	Name     string
 	Workload string // Shared with its successors.
 	Request  grant.Resources
-	Probe    Probe `json:"-"` // Optional.
+	Probe    Probe `json:"-"`          // Optional.
+	RealTime bool  `json:",omitempty"` // It has opted in to real-time priority.
 
 	held bool
 	own  grant.MilliCPU // The CPUs that it has to itself, which are no part of the node's capacity.

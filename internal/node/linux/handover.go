@@ -28,6 +28,14 @@ type knownServices struct {
 	Unhooked []Unhooked
 }
 
+func (d runDir) knownServices() (known knownServices, ok bool) {
+	text, _ := os.ReadFile(d.path(servicesFile)) // An older agent writes none.
+	if json.Unmarshal(text, &known) != nil || known.Version != servicesVersion {
+		return knownServices{}, false
+	}
+	return known, true
+}
+
 // handover writes servicesFile.
 type handover struct{ written []byte }
 
@@ -43,10 +51,9 @@ type inherited struct{ site site }
 
 // Find implements Source. With no file that it can read, all but batch is the rest of the machine.
 func (i inherited) Find() (found Findings, _ error) {
-	var known knownServices
-	text, _ := os.ReadFile(i.site.dir.path(servicesFile))
-	if json.Unmarshal(text, &known) != nil || known.Version != servicesVersion {
-		return found, nil //nolint:nilerr // An older agent writes none.
+	known, ok := i.site.dir.knownServices()
+	if !ok {
+		return found, nil
 	}
 	scope := i.site.Scope
 	capacity, err := scope.Capacity()

@@ -20,6 +20,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/control"
@@ -72,6 +73,8 @@ type Host struct {
 	armErr   error
 	lapses   lapses
 	remadeAt mono.Time
+
+	releasing offload.Call[struct{}] // Of the real-time services.
 
 	saves      chan []byte
 	stop       context.CancelFunc
@@ -204,6 +207,7 @@ func (h *Host) Sample(s *host.Sample) (err error) {
 		h.remake()
 		return err
 	}
+	h.markRealTime(s.Services)
 	local := h.local.Load()
 	s.Closed, s.SwitchedOff, h.armed.Floor = cmp.Or(h.driver.DiskHung(), local.closed), local.off, local.floor
 	if !h.cfg.InPod { // A pod needs nothing that this is about.
@@ -325,6 +329,7 @@ func (h *Host) Close() error {
 	close(h.saves)
 	h.background.Wait()
 	defer h.release()
+	h.site.releaseRealTime() // The keeper would, but it may be stopped next.
 	h.control.Close()
 	if noPods := h.pods.Close(); !h.driver.Close() || !noPods {
 		return nil

@@ -21,6 +21,7 @@ import (
 	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/decoy"
 	"sublet.example/sublet/internal/node/driver/exec"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/keeper"
 	"sublet.example/sublet/internal/node/sandbox"
@@ -190,7 +191,7 @@ type keptNode struct {
 	follower *Follower
 	services *keptServices
 	floor    Floor
-	stateDir string
+	site     site
 	unlisted error // Why some container could not be followed.
 }
 
@@ -199,7 +200,7 @@ func (n *keptNode) Sample(s *host.Sample) error {
 	if err != nil {
 		_ = n.attach() // An agent may have made the groups anew. The next step shows whether this helped.
 	}
-	s.Closed = n.floor.Breach(n.stateDir)
+	s.Closed = n.floor.Breach(n.site.StateDir)
 	return cmp.Or(err, n.unlisted)
 }
 
@@ -223,7 +224,7 @@ func (k *keeperShell) serve() error {
 		return err
 	}
 	defer watch.Close()
-	node := &keptNode{stateDir: site.StateDir, services: newKeptServices(site)}
+	node := &keptNode{site: site, services: newKeptServices(site)}
 	if node.enforcer, err = newEnforcer(site.Scope, "/proc/self/exe"); err != nil {
 		return err
 	}
@@ -241,6 +242,8 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 	core, began := keeper.New(node), mono.Now()
 	ticker := time.NewTicker(host.Step)
 	defer ticker.Stop()
+	guard := node.site.guardRealTime(k.log)
+	defer guard.Close()
 	k.heirSoughtAt = began
 	var last armed
 	var beat [wordSize]byte
@@ -252,6 +255,7 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 			last = readArmed(watch, last)
 		}
 		now := mono.Now()
+		guard.Step(now, now.Sub(last.Beat) > envelope.Patience)
 		node.table.SetExpiry(last.LeaseStart.Add(last.Lease.Expiry))
 		if node.floor = last.Floor; last.WakeAt == 0 { // The agent set no alarm, and what it last read must not pass for a surge from nothing.
 			last.Used = never

@@ -20,6 +20,8 @@ type Rule struct {
 	// Request is for each replica. A part that is zero means the cgroup's own limit, or else all of the node.
 	Request grant.Resources
 	Probe   Probe `json:"-"`
+	// RealTime opts the services in to real-time priority: see package realtime.
+	RealTime bool `json:",omitempty"`
 	// Hooked reports whether a hook holds every start of what the rule names. It must not wait. Nil means that none does.
 	Hooked func() bool `json:"-"`
 	Fix    string      `json:"-"` // How to give it a hook.
@@ -169,7 +171,7 @@ func matching(units []string, rule Rule) (matches []string) {
 }
 
 func (r *Rules) service(rule Rule, where string) Found {
-	f := Found{Cgroup: where, Name: where, Workload: cmp.Or(rule.Name, rule.Pattern()), Request: rule.Request, Probe: rule.Probe}
+	f := Found{Cgroup: where, Name: where, Workload: cmp.Or(rule.Name, rule.Pattern()), Request: rule.Request, Probe: rule.Probe, RealTime: rule.RealTime}
 	if rule.Unit != "" {
 		f.Name = path.Base(where)
 	}

@@ -120,10 +120,18 @@ func (c *cluster) startAgent(ctx context.Context, broker string) (err error) {
 		if c.targets {
 			rule += " target=" + s.target.String()
 		}
+		if c.realTime {
+			rule += " realtime=yes"
+		}
 		if c.probe && s.probe != "" {
 			rule += " probe=" + s.probe
 		}
 		flags = append(flags, "--services", rule)
+	}
+	if c.realTime {
+		if err := c.allowRealTime(); err != nil {
+			return err
+		}
 	}
 	var agent *child.Process
 	if c.way == koordinator {

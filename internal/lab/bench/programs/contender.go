@@ -20,6 +20,7 @@ const (
 // Contender is one way to run batch: alone (no batch), cpu.idle, koordinator or sublet.
 //
 // "sublet+targets" tells the agent each service's latency target, and "sublet+probe" also gives it a probe for nginx.
+// "sublet+realtime" opts every service in to real-time priority.
 // "sublet+no-overcommit" turns overcommit off in the pool's policy. "sublet:DIR" runs the programs in that folder.
 // "cpu.idle:tasks=4:quota=0.9" runs so many tasks at a time, under a quota of
 // that share of what each phase leaves idle; no real system knows that in advance, so it shows what a fixed setting can reach.
@@ -28,6 +29,7 @@ type Contender struct {
 	way                          way
 	programs                     string
 	targets, probe, noOvercommit bool
+	realTime                     bool
 	tasks                        int
 	quota                        float64
 }
@@ -46,6 +48,8 @@ func (c *Contender) UnmarshalText(text []byte) error {
 		c.way, c.programs, c.targets, c.probe = sublet, rest, c.way != sublet, c.way == sublet+"+probe"
 	case c.way == sublet+"+no-overcommit":
 		c.way, c.programs, c.noOvercommit = sublet, rest, true
+	case c.way == sublet+"+realtime":
+		c.way, c.programs, c.realTime = sublet, rest, true
 	case c.way == plainIdle && hasRest:
 		for setting := range strings.SplitSeq(rest, ":") {
 			if err := c.set(setting); err != nil {
@@ -53,7 +57,7 @@ func (c *Contender) UnmarshalText(text []byte) error {
 			}
 		}
 	case hasRest || c.way != alone && c.way != plainIdle && c.way != koordinator:
-		return fmt.Errorf("%q is not alone, cpu.idle[:tasks=N][:quota=SHARE], koordinator or sublet[+targets|+probe|+no-overcommit][:DIR]", text)
+		return fmt.Errorf("%q is not alone, cpu.idle[:tasks=N][:quota=SHARE], koordinator or sublet[+targets|+probe|+realtime|+no-overcommit][:DIR]", text)
 	}
 	return nil
 }

@@ -21,10 +21,8 @@ const (
 	remembered = time.Minute
 	// burstOf is how much unused time may be made up for. A timer is often a millisecond late.
 	burstOf = 2 * time.Millisecond
-	// mayGoUnanswered is how many segments a receiver may leave unacknowledged for 40 ms, on a path with no queue.
-	mayGoUnanswered = 2
-	// lossOf is the share of bytes that must be sent again for a path to count as full. A policer drops, and makes no queue.
-	lossOf = 0.02
+	// leastPiece is the least that a writer is let send at once, if it has so much, and what is sent between two probes.
+	leastPiece = 4 << 10
 )
 
 // Pacer paces the connections of one process. Its zero value is ready, and any goroutine may use it.
@@ -41,7 +39,8 @@ type path struct {
 
 	turn     chan struct{} // Writers take turns, so that a new rate holds at once, however many wait.
 	limiter  *rate.Limiter
-	heldBack atomic.Bool // A writer has waited for the limiter since the last probe.
+	unprobed atomic.Int64 // Bytes since the last probe began.
+	heldBack atomic.Bool  // A writer has waited for the limiter since the last probe.
 
 	probing sync.Mutex // It is held for a whole probe, and guards the rest.
 	pace    pace
@@ -51,10 +50,12 @@ type path struct {
 
 // Writer writes to a connection at the pace of its destination.
 type Writer struct {
-	ctx     context.Context
-	conn    *net.TCPConn
-	path    *path
-	segment int
+	ctx  context.Context
+	conn *net.TCPConn
+	path *path
+
+	mu   sync.Mutex // It is held for each write to conn, and not while one waits for its turn.
+	left []byte     // Of the Write that is under way.
 
 	sent, resent uint64 // As of its last probe.
 }
@@ -87,33 +88,37 @@ func (p *Pacer) leave(to netip.Addr) {
 	}
 }
 
-func (w *Writer) Write(b []byte) (written int, _ error) {
-	if w.segment == 0 {
-		info, err := Info(w.conn)
-		if err != nil {
-			return 0, err
+func (w *Writer) Write(b []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.left = b
+	defer func() { w.left = nil }()
+	for len(w.left) > 0 {
+		most := len(w.left)
+		w.mu.Unlock()
+		piece, err := w.path.await(w.ctx, most)
+		w.mu.Lock()
+		if err == nil {
+			err = w.sendLocked(piece)
 		}
-		w.segment = int(info.Snd_mss)
-	}
-	for written < len(b) {
-		piece, err := w.path.await(w.ctx, len(b)-written, w.segment)
 		if err != nil {
-			return written, err
+			return len(b) - len(w.left), err
 		}
-		n, err := w.conn.Write(b[written : written+piece])
-		written += n
-		if err != nil {
-			return written, err
-		}
-		if w.path.probing.TryLock() {
-			w.probe()
+		if w.path.unprobed.Add(int64(piece)) >= leastPiece && w.path.probing.TryLock() {
+			go w.probe()
 		}
 	}
-	return written, nil
+	return len(b), nil
+}
+
+func (w *Writer) sendLocked(most int) error {
+	n, err := w.conn.Write(w.left[:min(most, len(w.left))])
+	w.left = w.left[n:]
+	return err
 }
 
 // await returns how many of so many bytes may now be written.
-func (p *path) await(ctx context.Context, most, segment int) (piece int, _ error) {
+func (p *path) await(ctx context.Context, most int) (piece int, _ error) {
 	select {
 	case p.turn <- struct{}{}:
 		defer func() { <-p.turn }()
@@ -121,7 +126,7 @@ func (p *path) await(ctx context.Context, most, segment int) (piece int, _ error
 		return 0, ctx.Err()
 	}
 	now, burst := time.Now(), int(float64(p.limiter.Limit())*burstOf.Seconds())
-	piece = min(most, max(burst/2, (mayGoUnanswered+2)*segment)) // A smaller one would show no queue.
+	piece = min(most, max(burst/2, leastPiece))
 	p.limiter.SetBurstAt(now, piece+burst)
 	wait := p.limiter.ReserveN(now, piece).DelayFrom(now)
 	if wait == 0 {
@@ -131,37 +136,6 @@ func (p *path) await(ctx context.Context, most, segment int) (piece int, _ error
 	p.pacer.sending.Add(1)
 	defer p.pacer.sending.Add(-1)
 	return piece, mono.Sleep(ctx, wait)
-}
-
-// probe sees whether what the connection has sent by now arrives in time. It does not wait, and unlocks probing once it knows.
-func (w *Writer) probe() {
-	p := w.path
-	before, err := Info(w.conn)
-	if err != nil || before.Bytes_sent == w.sent { // One that waits to send a lost segment again would be late time after time.
-		p.probing.Unlock()
-		return
-	}
-	if own := time.Duration(before.Min_rtt) * time.Microsecond; own <= p.empty || time.Since(p.emptyAt) > remembered {
-		p.empty, p.emptyAt = own, time.Now()
-	}
-	time.AfterFunc(patience(min(p.empty, time.Second)), func() { // A connection with no sample yet gives over an hour.
-		defer p.probing.Unlock()
-		after, err := Info(w.conn)
-		switch heldBack := p.heldBack.Swap(false); {
-		case err == nil && w.congested(before, after): // One that is closed by now has had all acknowledged, or was reset.
-			p.pace.late(leastRate / Rate(max(1, p.pacer.sending.Load())))
-		case heldBack:
-			p.pace.inTime()
-		}
-		p.limiter.SetLimit(rate.Limit(p.pace.rate))
-	})
-}
-
-func (w *Writer) congested(before, after *unix.TCPInfo) bool {
-	sent, resent := after.Bytes_sent-w.sent, after.Bytes_retrans-w.resent
-	w.sent, w.resent = after.Bytes_sent, after.Bytes_retrans
-	underWay, arrived := before.Unacked-before.Sacked, after.Delivered-before.Delivered
-	return underWay > arrived+mayGoUnanswered || float64(resent) > lossOf*float64(sent)
 }
 
 // Info returns the kernel's figures of a connection.

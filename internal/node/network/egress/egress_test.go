@@ -3,11 +3,14 @@
 package egress
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 )
@@ -136,4 +139,51 @@ func BenchmarkYield(b *testing.B) {
 	b.ReportMetric(yield.Seconds(), "s-to-yield")
 	b.ReportMetric(back.Seconds(), "s-to-return")
 	b.ReportMetric(0, "ns/op")
+}
+
+// BenchmarkBusyReceiver measures an upload to a program that takes a while to answer each wake-up. Its kernel then puts off its
+// acknowledgements, which looks like a queue.
+func BenchmarkBusyReceiver(b *testing.B) {
+	for _, delay := range []time.Duration{3 * time.Millisecond, 10 * time.Millisecond, 30 * time.Millisecond} {
+		for _, paced := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%v/paced=%v", delay, paced), func(b *testing.B) {
+				l := newLink(b)
+				near, far := l.connect(b.Context(), 0)
+				go l.send(b.Context(), near, paced)
+				all, arrived := make([]byte, 8<<20), 0
+				for b.Loop() {
+					for began := time.Now(); time.Since(began) < 100*time.Millisecond; {
+						must(far.Read(all[:1]))
+						time.Sleep(delay)
+						arrived += must(far.Read(all))
+					}
+				}
+				b.ReportMetric(float64(arrived)/float64(megabit)/b.Elapsed().Seconds(), "Mbit/s")
+				b.ReportMetric(0, "ns/op")
+			})
+		}
+	}
+}
+
+func TestWhatIsPacedArrivesWholeAndInOrder(t *testing.T) {
+	l := newLink(t)
+	l.narrow(l.router, shape{20 * megabit, 200 * time.Millisecond})
+	var all sync.WaitGroup
+	defer all.Wait()
+	for range 4 {
+		near, far := l.connect(t.Context(), 0)
+		sent := make([]byte, 256<<10)
+		must(rand.Read(sent))
+		all.Go(func() {
+			if n, err := l.pacer.Pace(t.Context(), near).Write(sent); n != len(sent) || err != nil {
+				t.Errorf("it wrote %d bytes: %v", n, err)
+			}
+			_ = near.CloseWrite()
+		})
+		all.Go(func() {
+			if !bytes.Equal(must(io.ReadAll(far)), sent) {
+				t.Error("what arrived is not what was sent")
+			}
+		})
+	}
 }

@@ -129,18 +129,20 @@ func (t *tally) Write(b []byte) (int, error) { t.Add(int64(len(b))); return len(
 // upload sends until ctx ends.
 func (l *link) upload(ctx context.Context, address int, paced bool, arrived io.Writer) {
 	near, far := l.connect(ctx, address)
+	var both sync.WaitGroup
+	l.tb.Cleanup(both.Wait)
+	both.Go(func() { _, _ = io.Copy(arrived, far) })
+	both.Go(func() { l.send(ctx, near, paced) })
+}
+
+func (l *link) send(ctx context.Context, near *net.TCPConn, paced bool) {
 	var to io.Writer = near
 	if paced {
 		to = l.pacer.Pace(ctx, near)
 	}
-	var both sync.WaitGroup
-	l.tb.Cleanup(both.Wait)
-	both.Go(func() { _, _ = io.Copy(arrived, far) })
-	both.Go(func() {
-		for block, err := make([]byte, 32<<10), error(nil); err == nil; {
-			_, err = to.Write(block)
-		}
-	})
+	for block, err := make([]byte, 32<<10), error(nil); err == nil; {
+		_, err = to.Write(block)
+	}
 }
 
 // service returns a function that times a service's reply of 4 KiB.

@@ -1,0 +1,77 @@
+//go:build linux
+
+package egress
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// lossOf is the share of bytes that must be sent again for a path to count as full. A policer drops, and makes no queue.
+const lossOf = 0.02
+
+// probe sets the path's pace by what becomes of the bytes that the connection has sent, and then unlocks probing.
+func (w *Writer) probe() {
+	p := w.path
+	defer p.probing.Unlock()
+	p.unprobed.Store(0)
+	found := w.watch()
+	switch heldBack := p.heldBack.Swap(false); {
+	case found == congested:
+		p.pace.late(leastRate / Rate(max(1, p.pacer.sending.Load())))
+	case found == free && heldBack:
+		p.pace.inTime()
+	}
+	p.limiter.SetLimit(rate.Limit(p.pace.rate))
+}
+
+// watch follows the connection until it shows whether its path has a queue, or all that it had sent is acknowledged.
+func (w *Writer) watch() finding {
+	var looks []look
+	var limit time.Duration
+	for {
+		now := time.Now()
+		info, err := Info(w.conn)
+		if err != nil { // It is closed, so all has arrived, or it was reset.
+			if len(looks) > 0 && looks[len(looks)-1].at.Sub(looks[0].at) >= limit {
+				return unclear
+			}
+			return free
+		}
+		limit = patience(w.path.shortest(time.Duration(info.Min_rtt) * time.Microsecond))
+		looks = append(looks, look{now, 1 + info.Bytes_sent - info.Bytes_retrans, info.Bytes_acked})
+		if found := judge(looks, limit); found != pending {
+			sent, resent := info.Bytes_sent-w.sent, info.Bytes_retrans-w.resent
+			w.sent, w.resent = info.Bytes_sent, info.Bytes_retrans
+			if float64(resent) > lossOf*float64(sent) {
+				return congested
+			}
+			return found
+		}
+		if info.Bytes_acked < looks[0].sent && info.Notsent_bytes == 0 {
+			w.trickle()
+		}
+		const looksAProbe = 16
+		time.Sleep(max(time.Millisecond, limit/looksAProbe))
+	}
+}
+
+// trickle sends one byte out of turn, so that an acknowledgement has something to leave out.
+func (w *Writer) trickle() {
+	if !w.mu.TryLock() {
+		return
+	}
+	defer w.mu.Unlock()
+	if len(w.left) > 1 {
+		_ = w.sendLocked(1) // The rest of the Write meets the same error.
+	}
+}
+
+// shortest takes a connection's shortest round trip, and returns the path's.
+func (p *path) shortest(own time.Duration) time.Duration {
+	if own <= p.empty || time.Since(p.emptyAt) > remembered {
+		p.empty, p.emptyAt = min(own, time.Second), time.Now() // One with no sample yet gives over an hour.
+	}
+	return p.empty
+}

@@ -207,6 +207,9 @@ const runFlag, hugeFlag = "--run-ms=", "--huge="
 
 // RunTime returns how long a task of a Source runs at full speed. Only a machine may ask: a scheduler never knows.
 func RunTime(spec *container.Spec) (time.Duration, bool) {
+	if spec.PodUID != "" { // Only its kubelet knows.
+		return maxDuration, true
+	}
 	ms, err := strconv.ParseInt(argument(spec, runFlag), 10, 64)
 	return time.Duration(ms) * time.Millisecond, err == nil && ms > 0 && ms <= maxDuration.Milliseconds()
 }

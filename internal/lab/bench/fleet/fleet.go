@@ -31,6 +31,8 @@ type Options struct {
 	Peer     bool          // Policy is another system's. See simnode.Fleet.Peer.
 	Sink     history.Sink  // Nil keeps no history.
 	Log      *slog.Logger  // Nil discards.
+	// TakesPods has the nodes admit lent pods, each of which prints one line, and runs until it is stopped or killed.
+	TakesPods bool
 	// Hollow is how many hollow nodes copy each one that is simulated in full. Apply does not strike them.
 	Hollow int
 }

@@ -147,9 +147,12 @@ func (n *node) settle(ctx context.Context) error {
 	if !due {
 		return nil
 	}
-	opts := &n.fleet.opts
+	opts, labels := &n.fleet.opts, map[string]string{GroupLabel: n.group}
+	if opts.TakesPods {
+		labels[grant.PodsLabel] = grant.PodsToo
+	}
 	p, err := startProcess(ctx, n.live, agent.Options{
-		Node: n.name, Machine: n.name, Labels: map[string]string{GroupLabel: n.group},
+		Node: n.name, Machine: n.name, Labels: labels,
 		Host: n.machine, Now: n.machine.Now, Policy: n.newPolicy, Tap: (*linkTap)(n),
 		Brokers: opts.Brokers, Dial: n.dial, Logs: n, Log: opts.Log.With("node", n.name),
 	})
@@ -187,7 +190,11 @@ func (n *node) ReadLog(id container.ID, _ container.Output, offset int64) (link.
 	n.live.Lock()
 	defer n.live.Unlock()
 	runs := slices.ContainsFunc(n.machine.Containers(), func(c host.Container) bool { return c.ID == id && c.Phase != host.Gone })
-	return link.LogChunk{Offset: offset, Done: !runs}, nil
+	chunk := link.LogChunk{Offset: offset, Done: !runs}
+	if n.fleet.opts.TakesPods && offset == 0 {
+		chunk.Data = []byte("the output of " + id + "\n")
+	}
+	return chunk, nil
 }
 
 // linkTap is a node as its agent's Tap. The agent holds live round each call.

@@ -52,6 +52,8 @@ type Options struct {
 	Nodes int
 	// Scenario is the text of a scenario whose fleet to run in place of those. Its batch and faults are left out.
 	Scenario string
+	// TakesPods is as in [fleet.Options].
+	TakesPods bool
 	// Broker, if set, may change each broker's options before it starts.
 	Broker func(*server.Options)
 	// History, if set, takes the nodes' own records.
@@ -120,7 +122,7 @@ func (c *Cluster) startFleet(text string) {
 	s, err := scenario.Parse("fleet.yaml", []byte(text))
 	c.must(err)
 	c.Origin = time.Now()
-	options := fleet.Options{Scenario: s, Origin: mono.Now(), Brokers: c.Brokers, CA: c.CA.CA, Sink: c.options.History}
+	options := fleet.Options{Scenario: s, Origin: mono.Now(), Brokers: c.Brokers, CA: c.CA.CA, Sink: c.options.History, TakesPods: c.options.TakesPods}
 	for node := range s.Size() {
 		options.Nodes = append(options.Nodes, node)
 	}

@@ -1,5 +1,6 @@
-// Package adapter is `sublet kube`: the scheduler, and the kubelet, of the pods that run on a pool's lent capacity.
-// To Kubernetes the pool is one Node. To Sublet the adapter is the pool's batch scheduler, on the public client.
+// Package adapter is `sublet kube`, which puts Kubernetes' pods on a pool's lent capacity. To Sublet it is the pool's batch
+// scheduler, on the public client. A lent pod is bound to a real Node, whose kubelet runs it (lent.go). For any other, the pool
+// is one virtual Node, and the adapter its kubelet.
 //
 // A core decides, a term acts for it during one session, and an [Adapter] goes from term to term.
 package adapter
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/cache"
 	"k8s.io/apimachinery/pkg/util/validation"
 
 	"sublet.example/sublet/api"
@@ -55,6 +57,9 @@ type Options struct {
 
 	ClusterDNS    []netip.Addr // Empty means what each machine's kubelet has.
 	ClusterDomain string       // Empty means cluster.local.
+
+	Lent          *LentOptions // Optional.
+	NoVirtualNode bool         // Then the options for logs and DNS are not used.
 }
 
 // Adapter runs a pool's pods.
@@ -65,8 +70,11 @@ type Adapter struct {
 	logs    *logServer
 	ctx     context.Context // Of Run.
 	terms   sync.WaitGroup
-	// patience is apiPatience, except in tests.
-	patience time.Duration
+	// These are apiPatience and kubeletsWord, except in tests.
+	patience, kubeletsWord time.Duration
+
+	brokers   func() *client.Brokers
+	operators upstream.Operators
 
 	term *term // Nil without a session. The client's lock guards it.
 }
@@ -75,7 +83,7 @@ type Adapter struct {
 func New(o Options) (a *Adapter, err error) {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.Client.Logger = o.Logger
-	a = &Adapter{options: o, name: NameOf(o.Client.Pool), patience: apiPatience}
+	a = &Adapter{options: o, name: NameOf(o.Client.Pool), patience: apiPatience, kubeletsWord: kubeletsWord}
 	if problems := validation.IsDNS1123Label(a.name); len(problems) > 0 {
 		return nil, fmt.Errorf("pool: its Node would be %q: %s", a.name, strings.Join(problems, "; "))
 	}
@@ -89,7 +97,16 @@ func New(o Options) (a *Adapter, err error) {
 	if a.client, err = client.New(o.Client, handler{a}); err != nil {
 		return nil, err
 	}
-	a.logs, err = newLogServer(&a.options, a.name)
+	a.brokers = upstream.Present(a.client, &a.options.Client, client.NewBrokers)
+	a.operators = upstream.Present(a.client, &a.options.Client, client.NewOperators)
+	if o.Lent != nil {
+		if _, err := o.Lent.tls(); err != nil {
+			return nil, fmt.Errorf("webhook-certs: %w", err)
+		}
+	}
+	if !o.NoVirtualNode {
+		a.logs, err = newLogServer(&a.options, a.name)
+	}
 	return a, err
 }
 
@@ -98,8 +115,7 @@ func (a *Adapter) Run(ctx context.Context) error {
 	if c := a.options.Credentials; c != nil {
 		following, stop := context.WithCancel(ctx)
 		defer stop()
-		brokers := upstream.Present(a.client, &a.options.Client, client.NewOperators)
-		go upstream.FollowRevoked(following, c.NewList(), brokers, func() { c.Uninformed.Store(false) })
+		go upstream.FollowRevoked(following, c.NewList(), a.operators, func() { c.Uninformed.Store(false) })
 	}
 	if err := a.checkAccess(ctx); err != nil {
 		return err
@@ -107,7 +123,12 @@ func (a *Adapter) Run(ctx context.Context) error {
 	g, running := errgroup.WithContext(ctx)
 	a.ctx = running
 	g.Go(func() error { return a.client.Run(running) })
-	g.Go(func() error { return a.logs.serve(running, a.options.Logs) })
+	if a.logs != nil {
+		g.Go(func() error { return a.logs.serve(running, a.options.Logs) })
+	}
+	if a.options.Lent != nil {
+		g.Go(func() error { return hooks{a, cache.NewExpiring()}.serve(running) })
+	}
 	err := g.Wait()
 	if a.terms.Wait(); errors.Is(err, context.Cause(ctx)) {
 		return nil
@@ -123,7 +144,7 @@ func (a *Adapter) checkAccess(ctx context.Context) error {
 	var err error
 	for range attempts {
 		call, cancel := context.WithTimeout(ctx, answerWithin)
-		_, err = a.options.Kubernetes.Nodes().Get(call, a.name, metav1.GetOptions{})
+		_, err = a.options.Kubernetes.NodeLeases().Get(call, a.name, metav1.GetOptions{})
 		if cancel(); !apierrors.IsUnauthorized(err) && !apierrors.IsForbidden(err) {
 			return nil
 		}

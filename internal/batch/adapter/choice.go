@@ -61,7 +61,7 @@ func (c *core) rejectIfHopeless(now mono.Time, p *pod) bool {
 // nodeFor returns the chosen node unless that would only kill or refuse the pod, and then another with room. With none, it
 // returns nil, and the pod waits outside the line until its reminder, or is rejected.
 func (c *core) nodeFor(now mono.Time, l ledger, p *pod, chosen *session.Node) *session.Node {
-	constraint := placement.Constraint{Needs: session.Needs{Arch: p.only}}
+	constraint := p.constraint()
 	constraint.SmallPages = c.needs[p.work].Required(func() grant.Bytes { return c.finder.MostSmallPages(now, l.Nodes(), constraint.Needs) })
 	if p.refusers.times >= maxDisallowed { // Until then they are asked again.
 		constraint.Refusers = &p.refusers.Refusers

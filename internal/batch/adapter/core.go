@@ -40,6 +40,7 @@ type stage uint8
 const (
 	unprepared stage = iota // It has no spec yet, and no container.
 	queued
+	offered  // Room is kept for a lent pod, until kube-scheduler asks for its binding.
 	starting // A node was asked, and has not answered.
 	running
 	ended    // Its container ran, or may have.
@@ -71,9 +72,14 @@ type pod struct {
 	aside     bool // It is queued, but in no line. See nodeFor.
 	spec      *container.Spec
 	builtAt   mono.Time
-	turn      *turn      // Set while its spec is built again.
+	turn      *turn      // Set while its spec is built again, or it is offered.
 	only      grant.Arch // Zero if any will do.
-	tickets   [arches]placement.Ticket
+	ticket    placement.Ticket
+	team      placement.Team
+	request   grant.Resources
+	charged   charge
+	lent      *lentPod    // Nil for a pod of the virtual Node.
+	bindBy    mono.Time   // When the scheduler stops waiting for a lent pod's binding.
 	nodeIndex int         // If attempts is set.
 	epoch     grant.Epoch // Of that node's link.
 	smallRoom grant.Bytes // What that node could hold in small pages.
@@ -89,6 +95,11 @@ type turn struct {
 	node  *session.Node
 	room  grant.Resources // Zero once it is let go.
 	until mono.Time
+
+	// Of an offer:
+	held    bool // The pod waits for the rest of its group, and until means nothing.
+	chosen  bool // The node has passed the scheduler's filters.
+	binding bool // The scheduler has asked for the binding.
 }
 
 // pin is a place in the ends that must not be confirmed until some pods' final statuses are written.
@@ -133,6 +144,8 @@ type core struct {
 	needs   needs
 	signals signals
 	finder  session.Finder
+	lending
+	now mono.Time // Of the last call of ready.
 
 	listed, settled bool      // The pods are all known; and so are the ends, and each pod was looked at since.
 	gap, first      bool      // See rule 3.
@@ -151,7 +164,7 @@ func newCore(now mono.Time, opened *api.Opened, touch func(uid)) *core {
 	from := grant.Cursor{Cluster: opened.Session.Cluster, Seq: opened.Confirmed.Seq}
 	c := &core{
 		session: opened.Session.Word(), touch: touch, lines: newLines(), pods: map[uid]*pod{}, spent: map[uid]uint64{}, needs: needs{}, signals: newSignals(),
-		confirmed: from, read: from,
+		confirmed: from, read: from, lending: newLending(), now: now,
 	}
 	if opened.Head.Seq > 0 || len(opened.Unfinished) > 0 {
 		c.unseenUntil = now.Add(retry.OtherNodesPatience)
@@ -161,6 +174,7 @@ func newCore(now mono.Time, opened *api.Opened, touch func(uid)) *core {
 		if id, ok := podOf(r.ID); ok { // Any other keeps its room, and is left to finish.
 			p := c.pod(id)
 			p.fate, p.stopping = fate{stage: running, container: r.ID, node: r.Node}, r.Stopping
+			p.request = r.Request
 			if r.State == container.Intent {
 				p.stage = starting
 				c.remind(now, p)
@@ -232,7 +246,7 @@ func (c *core) fateOf(id uid) (fate, bool) {
 func (c *core) prepared(now mono.Time, id uid, spec *container.Spec, only grant.Arch) {
 	if f, ok := c.fateOf(id); ok && f.stage == unprepared {
 		p := c.pods[id]
-		p.spec, p.builtAt, p.only, p.stage = spec, now, only, queued
+		p.spec, p.request, p.builtAt, p.only, p.stage = spec, spec.Request, now, only, queued
 		if p.turn != nil {
 			c.letGo(now, p.turn)
 			p.turn = nil
@@ -263,12 +277,12 @@ func (c *core) reject(id uid, why string) {
 func (c *core) review(p *pod) {
 	switch {
 	case !c.settled:
+		return
 	case p.stage.live():
-		if (!p.wanted || p.deleting) && !p.stopping {
-			p.stopping, c.stops = true, append(c.stops, p.container)
-		}
+		c.stop(p)
 	case !p.wanted:
 		c.lines.remove(p)
+		c.withdraw(c.now, p)
 		p.release()
 		if delete(c.pods, p.uid); p.stage == ended {
 			c.spent[p.uid] = c.read.Seq
@@ -279,11 +293,32 @@ func (c *core) review(p *pod) {
 	case p.deleting:
 		c.finish(p, fate{stage: deleted})
 	}
+	if c.account(p); p.lent != nil {
+		c.reviewLent(p)
+	}
+}
+
+// stop has a live container stopped if its pod does not want it.
+func (c *core) stop(p *pod) {
+	due := !p.wanted || p.deleting
+	switch l := p.lent; {
+	case l == nil || l.boundTo == "":
+	case p.wanted: // Its kubelet gives it its grace.
+		due = l.boundTo != p.node
+	case !l.lingered: // Its node is about to say that it has exited, which the ledger should show in place of a stop.
+		due = false
+		c.remind(c.now, p)
+	}
+	if due && !p.stopping {
+		p.stopping, c.stops = true, append(c.stops, p.container)
+	}
 }
 
 func (c *core) finish(p *pod, f fate) {
 	c.lines.remove(p)
+	c.withdraw(c.now, p)
 	p.fate, p.spec = f, nil
+	c.account(p)
 	c.touch(p.uid)
 }
 
@@ -324,6 +359,9 @@ func (c *core) kept(stored grant.Cursor) {
 
 func (c *core) changed(now mono.Time, n *session.Node) {
 	c.lines.setNode(now, n)
+	if n.Grant.TakesPods {
+		c.seenLender(n)
+	}
 }
 
 // settle looks at each pod for the first time.
@@ -344,7 +382,7 @@ func (c *core) settle() {
 
 // ready places as many pods as fit. It reports whether the core has just settled.
 func (c *core) ready(now mono.Time, l ledger) (settled bool) {
-	c.read = l.Read()
+	c.read, c.now = l.Read(), now
 	if settled = c.listed && !c.settled; settled {
 		c.settle()
 	}
@@ -353,14 +391,25 @@ func (c *core) ready(now mono.Time, l ledger) (settled bool) {
 	}
 	c.stops = c.stops[:0]
 	for len(c.reminders) > 0 && c.reminders[0].at <= now {
-		if t := c.reminders[0].pod.turn; t != nil && t.until <= now {
+		if t := c.reminders[0].pod.turn; t != nil && t.until <= now && c.reminders[0].pod.lent == nil {
 			c.letGo(now, t)
 		}
 		c.rejoin(c.reminders[0].pod)
 		c.overdue(c.reminders[0].pod)
 		c.reminders = c.reminders[1:]
 	}
-	for !c.paused && l.Window() > 0 {
+	if c.settled {
+		c.tendLent(now)
+		c.admit(now, l)
+		c.place(now, l, func() bool { return c.awaited < maxAwaited })
+		c.tendGroups(now)
+	}
+	return settled
+}
+
+// place gives room to the pods in line, for as long as more is true.
+func (c *core) place(now mono.Time, l ledger, more func() bool) {
+	for !c.paused && l.Window() > 0 && more() {
 		p, index, ok := c.lines.next(now)
 		if !ok {
 			break
@@ -372,18 +421,19 @@ func (c *core) ready(now mono.Time, l ledger) (settled bool) {
 		}
 		switch node := c.nodeFor(now, l, p, l.Nodes()[index]); {
 		case node == nil:
+		case p.lent != nil:
+			c.offer(now, p, node)
 		case now.Sub(p.builtAt) > specLife:
 			c.rebuild(now, p, node)
 		default:
 			c.start(now, l, p, node)
 		}
 	}
-	return settled
 }
 
 // rebuild keeps the pod's room meanwhile. Or it would go to a lesser pod whose spec is fresh, or have every pod in line built again.
 func (c *core) rebuild(now mono.Time, p *pod, node *session.Node) {
-	p.turn = &turn{node, p.spec.Request, now.Add(remarkAfter)}
+	p.turn = &turn{node: node, room: p.spec.Request, until: now.Add(remarkAfter)}
 	p.stage, p.spec = unprepared, nil
 	c.lines.keep(now, node, p.turn.room)
 	c.remind(now, p)
@@ -397,8 +447,12 @@ func (c *core) letGo(now mono.Time, t *turn) {
 
 func (c *core) overdue(p *pod) {
 	switch {
+	case p.lent != nil && p.stage.live() && !p.wanted:
+		p.lent.lingered = true
+		c.stop(p)
 	case p.stage == starting && p.attempts == 0:
 		p.stage = running
+		c.account(p)
 	case p.stage == starting || p.stage == queued:
 		p.overdue = true
 	default:
@@ -415,6 +469,7 @@ func (c *core) start(now mono.Time, l ledger, p *pod, node *session.Node) {
 		c.changed(now, node)
 		c.finish(p, fate{stage: rejected, end: container.End{Detail: err.Error()}})
 	}
+	c.account(p)
 }
 
 // owner returns the pod whose live container an id is, or nil.
@@ -432,6 +487,7 @@ func (c *core) answered(now mono.Time, answer *api.Answer) {
 	case answer.Outcome == api.Acknowledged:
 		p.stage, p.node, p.startedAt = running, answer.Node, now
 		c.counts.started++
+		c.account(p)
 		c.touch(p.uid)
 	case answer.Outcome == api.Conflict: // Something else has started a container under this pod's id. See rule 1.
 		c.finish(p, fate{stage: lost})
@@ -446,14 +502,18 @@ func (c *core) refused(now mono.Time, p *pod, why container.Refusal) {
 	if why == container.NotAllowed && p.spec != nil {
 		c.disallow(now, p)
 	}
-	shown := p.stage == running // Its status may be on the way.
+	shown := p.stage == running && p.lent == nil // Its status may be on the way.
 	p.fate, p.stopping = fate{overdue: p.overdue}, false
 	switch {
 	case shown || p.spec == nil && c.gap:
 		c.finish(p, fate{stage: lost})
 	case p.spec == nil: // An earlier session's intent.
+		c.enqueue(p)
 		c.touch(p.uid)
+	case p.lent != nil && (p.bound || !p.wanted):
 	case why == container.NotAllowed && c.rejectIfHopeless(now, p):
+	case p.lent != nil:
+		c.refusedLent(now, p, why)
 	default:
 		p.stage = queued
 		c.lines.putBack(p)

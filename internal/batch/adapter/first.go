@@ -15,7 +15,7 @@ import (
 func (t *term) askIfFirst() bool {
 	request := &pb.ListContainersRequest{Pool: t.options.Client.Pool, PageSize: 1, PageToken: idPrefix} // In order of id.
 	for {
-		page, err := client.Race(t.ctx, t.logs.brokers, func(ctx context.Context, c subletv1connect.SchedulerServiceClient) (*pb.ListContainersResponse, error) {
+		page, err := client.Race(t.ctx, t.brokers(), func(ctx context.Context, c subletv1connect.SchedulerServiceClient) (*pb.ListContainersResponse, error) {
 			return c.ListContainers(ctx, request)
 		})
 		if err == nil {

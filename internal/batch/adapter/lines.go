@@ -10,53 +10,49 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-const arches = grant.ARM64 + 1
-
-// lines has a line of pods for the nodes of each architecture. A pod that may run on any stands in all of them, so
-// each node sees every pod that it could take, in their true order.
+// lines is the waiting pods of both kinds, and the room that is kept for those whose turn has come.
 type lines struct {
-	placers [arches]*placement.Placer[*pod]
-	archOf  []grant.Arch    // By the node's index.
-	nodes   []*session.Node // The same. One that was not heard of yet is nil.
-	turn    grant.Arch
+	*placement.Placer[*pod]
+	nodes   []*session.Node         // By index. One that was not heard of yet is nil.
+	epochs  []grant.Epoch           // Of each node's link.
 	kept    map[int]grant.Resources // By the node's index: room for pods that are out of line for a moment.
 	allKept grant.Resources
 }
 
 func newLines() *lines {
-	l := &lines{kept: map[int]grant.Resources{}}
-	for arch := range l.placers {
-		l.placers[arch] = placement.New[*pod]()
-	}
+	l := &lines{Placer: placement.New[*pod](), kept: map[int]grant.Resources{}}
+	l.ConstraintOf = (*pod).constraint
 	return l
 }
 
 func (p *pod) runsOn(arch grant.Arch) bool { return p.only == grant.UnknownArch || p.only == arch }
 
-func (l *lines) add(p *pod) {
-	for arch := range arches {
-		if p.runsOn(arch) {
-			l.placers[arch].Add(&p.tickets[arch], p, placement.ShapeOf(p.spec))
-		}
+func (p *pod) constraint() placement.Constraint {
+	if p.lent != nil {
+		return placement.Constraint{Filter: &p.lent.class.filter}
 	}
+	return placement.Constraint{Needs: session.Needs{Arch: p.only}}
 }
+
+func (p *pod) shape() placement.Shape {
+	shape := placement.ShapeOf(p.spec)
+	shape.Team = p.team
+	return shape
+}
+
+func (l *lines) add(p *pod) { l.Add(&p.ticket, p, p.shape()) }
 
 // putBack puts a pod that was refused ahead of the others of its shape.
-func (l *lines) putBack(p *pod) {
-	for arch := range arches {
-		if p.runsOn(arch) {
-			l.placers[arch].Return(&p.tickets[arch], p, placement.ShapeOf(p.spec))
-		}
-	}
-}
+func (l *lines) putBack(p *pod) { l.Return(&p.ticket, p, p.shape()) }
 
-func (l *lines) remove(p *pod) {
-	for arch, placer := range l.placers {
-		placer.Remove(&p.tickets[arch])
-	}
-}
+func (l *lines) remove(p *pod) { l.Remove(&p.ticket) }
 
 func (l *lines) free(n *session.Node) grant.Resources { return n.Free().Beyond(l.kept[n.Index]) }
+
+// canKeep reports whether a node still has all the room that is kept on it, which it may not once its grant has fallen.
+func (l *lines) canKeep(n *session.Node) bool {
+	return n.Grant.Allocated.Add(l.kept[n.Index]).Fits(n.Grant.Target)
+}
 
 // keep sets room aside on a node, whatever news of that node comes, until it is let go.
 func (l *lines) keep(now mono.Time, n *session.Node, room grant.Resources) {
@@ -73,29 +69,20 @@ func (l *lines) letGo(now mono.Time, n *session.Node, room grant.Resources) {
 }
 
 func (l *lines) setNode(now mono.Time, n *session.Node) {
-	for len(l.archOf) <= n.Index {
-		l.archOf, l.nodes = append(l.archOf, n.Grant.Arch), append(l.nodes, nil)
+	for len(l.nodes) <= n.Index {
+		l.nodes, l.epochs = append(l.nodes, nil), append(l.epochs, 0)
 	}
 	l.nodes[n.Index] = n
-	if was := l.archOf[n.Index]; was != n.Grant.Arch { // Its agent was upgraded, or another machine has its name.
-		l.placers[was].SetNode(now, n.Index, placement.Room{})
-		l.archOf[n.Index] = n.Grant.Arch
+	l.SetNode(now, n.Index, placement.RoomOn(n, l.free(n)))
+	if link := n.Grant.Version.Epoch; link != l.epochs[n.Index] { // Its agent may have been upgraded, or be another machine's.
+		l.epochs[n.Index] = link
+		l.ReconsiderNode(n.Index)
 	}
-	l.placers[n.Grant.Arch].SetNode(now, n.Index, placement.Room{Free: l.free(n), Target: n.Grant.Target, Outlook: n.Grant.Outlook})
 }
 
-// next takes a pod out of every line, and returns it with its node. The architectures take turns.
-func (l *lines) next(now mono.Time) (p *pod, node int, ok bool) {
-	for range arches {
-		l.turn = (l.turn + 1) % arches
-		if p, node, ok = l.placers[l.turn].Next(now); ok {
-			l.remove(p)
-			return p, node, true
-		}
-	}
-	return nil, 0, false
-}
+// next takes a pod out of line, and returns it with its node.
+func (l *lines) next(now mono.Time) (p *pod, node int, ok bool) { return l.Next(now) }
 
 func (l *lines) ended(now mono.Time, p *pod, ran time.Duration, why container.Reason) {
-	l.placers[l.archOf[p.nodeIndex]].Ended(now, p.nodeIndex, placement.ShapeOf(p.spec), ran, why)
+	l.Ended(now, p.nodeIndex, p.shape(), ran, why)
 }

@@ -14,8 +14,8 @@ import (
 
 func TestAPodGoesOnlyToItsArchitectureAndKeepsItsPlaceInLine(t *testing.T) {
 	l := newLines()
-	lend := func(index int, arch grant.Arch, pods float64) {
-		l.setNode(1, &session.Node{Index: index, Grant: grant.Grant{Arch: arch, Target: testSpec.Request.Scale(pods)}})
+	lend := func(index int, arch grant.Arch, pods float64) { // An architecture changes only with a new link.
+		l.setNode(1, &session.Node{Index: index, Grant: grant.Grant{Arch: arch, Version: grant.Version{Epoch: grant.Epoch(arch)}, Target: testSpec.Request.Scale(pods)}})
 	}
 	wait := func(id uid, only grant.Arch, priority int32) {
 		spec := *testSpec

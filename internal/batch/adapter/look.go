@@ -9,7 +9,7 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// look comes before a pod is put in line, so that no pod starts behind a cordon or a restore of etcd that came before
+// look comes before a pod is put in line, or a lent one is bound, so that no pod starts behind a cordon or a restore of etcd that came before
 // it was seen. Callers that wait together share one.
 func (n *virtualNode) look(ctx context.Context) error {
 	asked := time.Now()
@@ -19,9 +19,13 @@ func (n *virtualNode) look(ctx context.Context) error {
 		return nil
 	}
 	began := time.Now()
-	node, err := n.api.Nodes().Get(ctx, n.name, metav1.GetOptions{})
-	if err != nil {
-		return err
+	var cordoned bool
+	if !n.options.NoVirtualNode {
+		node, err := n.api.Nodes().Get(ctx, n.name, metav1.GetOptions{})
+		if err != nil {
+			return err
+		}
+		cordoned = node.Spec.Unschedulable
 	}
 	lease, err := n.api.NodeLeases().Get(ctx, n.name, metav1.GetOptions{})
 	if err != nil {
@@ -31,6 +35,6 @@ func (n *virtualNode) look(ctx context.Context) error {
 		return err
 	}
 	n.lookedAt = began
-	n.locked(func(mono.Time) { n.core.paused = node.Spec.Unschedulable })
+	n.locked(func(mono.Time) { n.core.paused = cordoned })
 	return nil
 }

@@ -95,15 +95,9 @@ func (n *virtualNode) tend() (grant.Cursor, error) {
 	defer cancel()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	node, err := n.api.Nodes().Get(ctx, n.name, metav1.GetOptions{})
-	if apierrors.IsNotFound(err) {
-		node, err = n.api.Nodes().Create(ctx, n.newNode(), metav1.CreateOptions{})
-	}
+	node, err := n.ensure(ctx)
 	if err != nil {
 		return grant.Cursor{}, err
-	}
-	if node.Labels[Domain+"pool"] != n.options.Client.Pool {
-		return grant.Cursor{}, fmt.Errorf("it lacks the label %spool=%s, so it may be a real machine's", Domain, n.options.Client.Pool)
 	}
 	var lent grant.Resources
 	var handled grant.Cursor
@@ -123,7 +117,25 @@ func (n *virtualNode) tend() (grant.Cursor, error) {
 		n.core.needs.expire(now)
 		n.core.kept(stored)
 	})
+	if n.options.NoVirtualNode {
+		return stored, nil
+	}
 	return stored, n.describe(ctx, node, lent)
+}
+
+// ensure returns the Node, which it makes if need be. An adapter that has none keeps only the Lease, and gets an empty one.
+func (n *virtualNode) ensure(ctx context.Context) (*corev1.Node, error) {
+	if n.options.NoVirtualNode {
+		return new(corev1.Node), nil
+	}
+	node, err := n.api.Nodes().Get(ctx, n.name, metav1.GetOptions{})
+	if apierrors.IsNotFound(err) {
+		node, err = n.api.Nodes().Create(ctx, n.newNode(), metav1.CreateOptions{})
+	}
+	if err == nil && node.Labels[Domain+"pool"] != n.options.Client.Pool {
+		return nil, fmt.Errorf("it lacks the label %spool=%s, so it may be a real machine's", Domain, n.options.Client.Pool)
+	}
+	return node, err
 }
 
 // newNode has no kubernetes.io/os label, and has virtual-kubelet's, because most DaemonSets go by one of those.
@@ -195,6 +207,9 @@ func (n *virtualNode) renew(ctx context.Context, handled grant.Cursor) (grant.Cu
 	if handled != (grant.Cursor{}) && (handled.Cluster != stored.Cluster || handled.Seq > stored.Seq) {
 		stored = handled
 		metav1.SetMetaDataAnnotation(&lease.ObjectMeta, cursorAnnotation, fmt.Sprintf(cursorFormat, uint64(stored.Cluster), stored.Seq))
+	}
+	if lent := n.options.Lent; lent != nil {
+		metav1.SetMetaDataAnnotation(&lease.ObjectMeta, addressAnnotation, lent.Advertise.String())
 	}
 	lease.OwnerReferences = nil // The cursor must outlast the Node, or every waiting pod would be in doubt.
 	lease.Spec = coordinationv1.LeaseSpec{HolderIdentity: &n.name, LeaseDurationSeconds: new(int32(leaseSeconds)), RenewTime: new(metav1.NowMicro())}

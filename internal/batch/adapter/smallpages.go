@@ -19,7 +19,7 @@ func workOf(pod *corev1.Pod) work {
 	if owner := metav1.GetControllerOfNoCopy(pod); owner != nil {
 		return work(string(owner.UID) + "/" + pod.Annotations[batchv1.JobCompletionIndexAnnotation])
 	}
-	return ""
+	return work(pod.Labels["spark-app-selector"]) // The executors of a driver outside the cluster have no owner.
 }
 
 // need is what nodes have said of some work's memory that does not turn huge, as they killed its pods.

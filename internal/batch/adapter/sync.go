@@ -40,6 +40,8 @@ func (t *term) sync(id uid) error {
 	switch {
 	case o == nil:
 		return nil
+	case isLent(o.Pod):
+		return t.syncLent(ctx, o)
 	case kubeapi.Finished(o.Pod):
 		return t.wrote(o, t.api.Pods(o.Namespace).Delete(ctx, o.Name, metav1.DeleteOptions{
 			GracePeriodSeconds: new(int64(0)), Preconditions: &metav1.Preconditions{UID: &o.UID},
@@ -47,7 +49,7 @@ func (t *term) sync(id uid) error {
 	case !known || len(o.Spec.SchedulingGates) > 0 && !f.stage.final():
 		return nil
 	case f.stage.live() && o.Spec.NodeName == "": // A restore of etcd has undone its binding.
-		return t.wrote(o, t.api.Bind(ctx, o.Pod, t.name))
+		return t.wrote(o, t.api.Bind(ctx, o.Pod, t.name, nil))
 	case f.stage == unprepared:
 		t.node.begin()
 		return t.prepare(ctx, o)
@@ -85,7 +87,7 @@ func (t *term) prepare(ctx context.Context, o *object) error {
 		return t.wait(ctx, o, "Unsupported", err.Error()) // A ReplicaSet would replace a failed pod at once, and for ever.
 	case err != nil:
 	case o.Spec.NodeName == "":
-		if err = t.api.Bind(ctx, o.Pod, t.name); !apierrors.IsForbidden(err) {
+		if err = t.api.Bind(ctx, o.Pod, t.name, nil); !apierrors.IsForbidden(err) {
 			return t.wrote(o, err)
 		}
 		return t.wait(ctx, o, "NamespaceNotAllowed", fmt.Sprintf(

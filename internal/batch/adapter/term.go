@@ -20,6 +20,7 @@ import (
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/internal/kube/lentpod"
 	"sublet.example/sublet/mono"
 )
 
@@ -43,23 +44,26 @@ const (
 // term acts on Kubernetes for one session. Nothing is carried from one term to the next.
 type term struct {
 	*Adapter
-	api      *kubeapi.Client
-	session  api.Session
-	ctx      context.Context
-	end      context.CancelFunc
-	queue    workqueue.TypedRateLimitingInterface[uid] // It holds each pod at most once.
-	shared   *lru.Cache
-	services *cache.Expiring
-	events   map[string]*rate.Limiter // By type, so that starts can't crowd out warnings.
-	warn     rate.Sometimes
-	found    grant.Cursor // What was stored when the term began.
-	node     *virtualNode
+	api        *kubeapi.Client
+	session    api.Session
+	ctx        context.Context
+	end        context.CancelFunc
+	queue      workqueue.TypedRateLimitingInterface[uid] // It holds each pod at most once.
+	shared     *lru.Cache
+	services   *cache.Expiring
+	events     map[string]*rate.Limiter // By type, so that starts can't crowd out warnings.
+	warn       rate.Sometimes
+	found      grant.Cursor // What was stored when the term began.
+	node       *virtualNode
+	obituaries chan obituary
 
 	// The client's lock guards the rest.
 	core     *core
 	objects  map[uid]*object // The pods that may still need a call.
 	stored   grant.Cursor
 	resigned string // Why, if it has.
+
+	hasLent, hasVirtual bool // Those pods were listed, or there are none.
 }
 
 // object is a pod as the watch last showed it.
@@ -81,6 +85,8 @@ func newTerm(a *Adapter, now mono.Time, opened *api.Opened) *term {
 	}
 	t.ctx, t.end = context.WithCancel(a.ctx)
 	t.core = newCore(now, opened, t.queue.Add)
+	t.hasLent, t.hasVirtual = a.options.Lent == nil, a.options.NoVirtualNode
+	t.obituaries, t.core.mourn = make(chan obituary, maxObituaries), t.mourn
 	t.node = &virtualNode{term: t, renewedAt: time.Now()}
 	return t
 }
@@ -96,13 +102,31 @@ func (t *term) run() {
 	if t.found == (grant.Cursor{}) && !t.askIfFirst() {
 		return
 	}
-	daemons := &daemonPods{term: t, waiting: map[types.UID]*corev1.Pod{}}
-	parts.Go(daemons.follow)
-	parts.Go(daemons.keepSkipping)
 	for range workers {
 		parts.Go(t.work)
 	}
-	t.api.FollowPods(t.ctx, kubeapi.Selector{Fields: "spec.schedulerName=" + t.name}, kubeapi.Fresh, watchPatience, t)
+	if !t.options.NoVirtualNode {
+		daemons := &daemonPods{term: t, waiting: map[types.UID]*corev1.Pod{}}
+		parts.Go(daemons.follow)
+		parts.Go(daemons.keepSkipping)
+		parts.Go(func() { t.follow(kubeapi.Selector{Fields: "spec.schedulerName=" + t.name}, t) })
+	}
+	if t.options.Lent != nil && t.learnTeams() {
+		parts.Go(t.followTeams)
+		for range mourners {
+			parts.Go(t.keepMourning)
+		}
+		parts.Go(func() { t.api.FollowNodes(t.ctx, watchPatience, realNodes{t}) })
+		parts.Go(func() { t.follow(LentPods, lentPods{t}) })
+	}
+	<-t.ctx.Done()
+}
+
+// LentPods selects every lent pod.
+var LentPods = kubeapi.Selector{Fields: "spec.schedulerName=" + lentpod.SchedulerName, Labels: lentpod.Label + "=true"}
+
+func (t *term) follow(which kubeapi.Selector, sink kubeapi.PodSink) {
+	t.api.FollowPods(t.ctx, which, kubeapi.Fresh, watchPatience, sink)
 }
 
 // locked runs f under the client's lock.
@@ -117,24 +141,34 @@ func (t *term) complain(what string, err error, args ...any) {
 }
 
 // Listed implements [kubeapi.PodSink].
-func (t *term) Listed(pods []*corev1.Pod) {
+func (t *term) Listed(pods []*corev1.Pod) { t.listed(pods, false) }
+
+// listed takes all of the lent pods, or all of the virtual Node's.
+func (t *term) listed(pods []*corev1.Pod, lent bool) {
 	listed := make(map[uid]bool, len(pods))
 	for _, pod := range pods {
 		listed[uid(pod.UID)] = true
 		t.Changed(pod)
 	}
 	t.locked(func(mono.Time) {
-		for id := range t.objects {
-			if !listed[id] {
+		for id, o := range t.objects {
+			if !listed[id] && isLent(o.Pod) == lent {
 				t.forget(id)
 			}
 		}
-		t.core.allSeen(t.found)
+		t.hasLent, t.hasVirtual = t.hasLent || lent, t.hasVirtual || !lent
+		if t.hasLent && t.hasVirtual {
+			t.core.allSeen(t.found)
+		}
 	})
 }
 
 // Changed implements [kubeapi.PodSink].
 func (t *term) Changed(pod *corev1.Pod) {
+	if isLent(pod) {
+		t.changedLent(pod)
+		return
+	}
 	id, bound := uid(pod.UID), pod.Spec.NodeName == t.name
 	deleting := pod.DeletionTimestamp != nil
 	t.locked(func(mono.Time) {
@@ -169,6 +203,9 @@ func (t *term) touchAll() {
 	for _, o := range slices.SortedFunc(maps.Values(t.objects), func(a, b *object) int {
 		return cmp.Or(a.CreationTimestamp.Compare(b.CreationTimestamp.Time), cmp.Compare(a.Name, b.Name))
 	}) {
+		if p := t.core.pods[uid(o.UID)]; p != nil {
+			t.core.enqueue(p)
+		}
 		t.queue.Add(uid(o.UID))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	authenticationv1 "k8s.io/api/authentication/v1"
@@ -16,6 +17,7 @@ import (
 	coordinationv1 "k8s.io/api/coordination/v1"
 	corev1 "k8s.io/api/core/v1"
 	networkingv1 "k8s.io/api/networking/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
@@ -34,8 +36,8 @@ const CallTimeout = 10 * time.Second
 type Client struct {
 	Config *rest.Config
 
-	core, coordination, authorization, networking *rest.RESTClient
-	parameters                                    runtime.ParameterCodec
+	core, coordination, authentication, authorization, networking *rest.RESTClient
+	parameters                                                    runtime.ParameterCodec
 }
 
 // LogTo sends client-go's own messages, such as a failed watch, to log. It is for a program's start.
@@ -70,9 +72,10 @@ func New(kubeconfig string) (*Client, error) {
 	}
 	c := &Client{
 		Config: config, parameters: runtime.NewParameterCodec(scheme), core: group("/api", corev1.SchemeGroupVersion),
-		coordination:  group("/apis", coordinationv1.SchemeGroupVersion),
-		authorization: group("/apis", authorizationv1.SchemeGroupVersion),
-		networking:    group("/apis", networkingv1.SchemeGroupVersion),
+		coordination:   group("/apis", coordinationv1.SchemeGroupVersion),
+		authentication: group("/apis", authenticationv1.SchemeGroupVersion),
+		authorization:  group("/apis", authorizationv1.SchemeGroupVersion),
+		networking:     group("/apis", networkingv1.SchemeGroupVersion),
 	}
 	return c, err
 }
@@ -132,10 +135,10 @@ func (c *Client) NodeLeases() *gentype.Client[*coordinationv1.Lease] {
 	return typed[coordinationv1.Lease](c, c.coordination, "leases", corev1.NamespaceNodeLease)
 }
 
-// Bind assigns a pod to a Node.
-func (c *Client) Bind(ctx context.Context, pod *corev1.Pod, node string) error {
+// Bind assigns a pod to a Node, and annotates it in the same write.
+func (c *Client) Bind(ctx context.Context, pod *corev1.Pod, node string, annotations map[string]string) error {
 	return c.core.Post().Namespace(pod.Namespace).Resource("pods").Name(pod.Name).SubResource("binding").Body(&corev1.Binding{
-		ObjectMeta: metav1.ObjectMeta{Name: pod.Name, UID: pod.UID},
+		ObjectMeta: metav1.ObjectMeta{Name: pod.Name, UID: pod.UID, Annotations: annotations},
 		Target:     corev1.ObjectReference{Kind: "Node", Name: node},
 	}).Do(ctx).Error()
 }
@@ -159,4 +162,29 @@ func (c *Client) Allows(ctx context.Context, question authorizationv1.SubjectAcc
 		return false, fmt.Errorf("review the access of %s: %w", question.User, err)
 	}
 	return review.Status.Allowed, nil
+}
+
+// ErrBadToken means that the API server does not vouch for a token.
+var ErrBadToken = errors.New("the API server does not accept the token")
+
+// ReviewToken returns whose a token is, if it was made for an audience.
+func (c *Client) ReviewToken(ctx context.Context, token, audience string) (none authenticationv1.UserInfo, _ error) {
+	review := &authenticationv1.TokenReview{Spec: authenticationv1.TokenReviewSpec{Token: token, Audiences: []string{audience}}}
+	review, err := typed[authenticationv1.TokenReview](c, c.authentication, "tokenreviews", "").Create(ctx, review, metav1.CreateOptions{})
+	switch {
+	case err != nil:
+		return none, fmt.Errorf("review a token: %w", err)
+	case !review.Status.Authenticated || !slices.Contains(review.Status.Audiences, audience):
+		return none, fmt.Errorf("%w for the audience %s: %s", ErrBadToken, audience, review.Status.Error)
+	}
+	return review.Status.User, nil
+}
+
+// DeleteMutatingWebhooks deletes a MutatingWebhookConfiguration, if it is there.
+func (c *Client) DeleteMutatingWebhooks(ctx context.Context, name string) error {
+	err := c.core.Delete().AbsPath("/apis/admissionregistration.k8s.io/v1/mutatingwebhookconfigurations", name).Do(ctx).Error()
+	if apierrors.IsNotFound(err) {
+		return nil
+	}
+	return err
 }

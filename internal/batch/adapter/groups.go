@@ -1,0 +1,203 @@
+package adapter
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// hoardPatience is how long a group may keep room idle without gaining more.
+	hoardPatience = 5 * time.Minute
+	// hoardRest is how long it then leaves that to other groups.
+	hoardRest = time.Minute
+)
+
+// groupState only moves forward, until no member has room any more.
+type groupState uint8
+
+const (
+	resting   groupState = iota // Its members are out of line.
+	gathering                   // They are in line, and those with an offer keep their gates.
+	released                    // Enough have had an offer, so their gates are lifted. None is bound yet.
+	started                     // Enough were admitted. From here on each member is like any pod.
+)
+
+// group is pods that start together. Nothing keeps it whole afterwards, since a service may want any node back.
+type group struct {
+	key      string
+	size     int
+	priority int32
+	members  []*pod // Those that are not finished, oldest first.
+	state    groupState
+	dirty    bool
+	// until is the end of a rest or, for the hoarder, of its patience.
+	until    mono.Time
+	gathered int // The most offers that it has had, while it is the hoarder.
+}
+
+type groups struct {
+	byKey map[string]*group
+	dirty []*group
+	// hoarder is the one group that may keep room while it waits for the rest. Two could each wait for the other's.
+	// Any other starts only if it finds all of its room at once.
+	hoarder *group
+}
+
+func newGroups() groups { return groups{byKey: map[string]*group{}} }
+
+func (s *groups) join(p *pod) {
+	l := p.lent
+	if l.Lent == nil || l.GroupSize < 2 {
+		return
+	}
+	key := l.namespace + "/" + l.Group
+	if s.byKey[key] == nil {
+		s.byKey[key] = &group{key: key, priority: l.Spec.Priority}
+	}
+	l.group = s.byKey[key]
+	l.group.size, l.group.members = max(l.group.size, l.GroupSize), append(l.group.members, p)
+	s.touch(l.group)
+}
+
+func (s *groups) leave(p *pod) {
+	if g := p.lent.group; g != nil {
+		g.members, p.lent.group = slices.DeleteFunc(g.members, func(m *pod) bool { return m == p }), nil
+		s.touch(g)
+	}
+}
+
+func (s *groups) touch(g *group) {
+	if !g.dirty {
+		g.dirty, s.dirty = true, append(s.dirty, g)
+	}
+}
+
+func (s *groups) touchAll() {
+	for _, key := range slices.Sorted(maps.Keys(s.byKey)) {
+		if g := s.byKey[key]; g.state < released {
+			s.touch(g)
+		}
+	}
+}
+
+// tendGroups comes after placement, which has given each gathering group what there is.
+func (c *core) tendGroups(now mono.Time) {
+	dirty := c.groups.dirty
+	c.groups.dirty = nil
+	for _, g := range dirty {
+		g.dirty = false
+		c.tendGroup(now, g)
+		if g.state != gathering && c.groups.hoarder == g {
+			c.groups.hoarder = nil
+		}
+		if len(g.members) == 0 {
+			delete(c.groups.byKey, g.key)
+		}
+	}
+}
+
+// census counts a group's members.
+type census struct{ eligible, placed, admitted, bound int }
+
+func (g *group) census() (n census) {
+	add := func(count *int, holds bool) {
+		if holds {
+			*count++
+		}
+	}
+	for _, p := range g.members {
+		add(&n.eligible, p.eligible())
+		add(&n.placed, p.stage == offered || p.stage.live())
+		add(&n.admitted, p.stage == running)
+		add(&n.bound, p.bound)
+	}
+	return n
+}
+
+func (c *core) tendGroup(now mono.Time, g *group) {
+	for _, p := range g.members {
+		if p.stage == offered && p.turn.held && !c.lines.canKeep(p.turn.node) {
+			c.requeue(now, p, errOfferEnded)
+		}
+	}
+	switch n := g.census(); {
+	case n.bound > 0 || n.admitted >= g.size:
+		c.advance(now, g, started)
+	case n.placed >= g.size:
+		c.advance(now, g, released)
+	case g.state >= released && n.placed > 0:
+	case g.state >= released, g.state == gathering && n.eligible < g.size:
+		c.rest(now, g, 0)
+	case g.state == resting && n.eligible >= g.size && g.until <= now:
+		if g.until = now.Add(remarkAfter); c.couldFit(g) {
+			c.advance(now, g, gathering)
+		}
+	case g.state == gathering && n.placed > 0:
+		c.hoard(now, g, n.placed)
+	}
+}
+
+func (c *core) advance(now mono.Time, g *group, to groupState) {
+	if g.state >= to {
+		return
+	}
+	g.state = to
+	for _, p := range g.members {
+		if p.stage == offered && p.turn.held && to >= released {
+			p.turn.held, p.turn.until = false, now.Add(offerLife)
+			c.account(p)
+		}
+		c.enqueue(p)
+		c.touch(p.uid)
+	}
+}
+
+func (c *core) rest(now mono.Time, g *group, pause time.Duration) {
+	g.state, g.until = resting, now.Add(pause)
+	for _, p := range g.members {
+		c.unqueue(now, p)
+	}
+}
+
+// hoard decides whether a group that has a part of its room may keep that.
+func (c *core) hoard(now mono.Time, g *group, placed int) {
+	switch other := c.groups.hoarder; {
+	case other == g:
+	case other != nil && other.priority >= g.priority:
+		c.rest(now, g, remarkAfter)
+		return
+	default:
+		if other != nil && other.state == gathering {
+			c.rest(now, other, remarkAfter)
+		}
+		c.groups.hoarder, g.gathered = g, 0
+	}
+	if placed > g.gathered {
+		g.gathered, g.until = placed, now.Add(hoardPatience)
+	}
+	if g.until <= now {
+		c.rest(now, g, hoardRest)
+	}
+}
+
+// couldFit reports whether a group might start if the pool were empty, going by its smallest member. One that can't must keep no room.
+func (c *core) couldFit(g *group) bool {
+	first := g.members[0].lent
+	least := first.Spec.Request
+	for _, p := range g.members {
+		least = least.Min(p.lent.Spec.Request)
+	}
+	if !c.teams.roster.Terms(first.Spec.Team).Quota.Admits(least.Scale(float64(g.size))) {
+		return false
+	}
+	copies := 0
+	for _, n := range c.lines.nodes {
+		if n != nil && n.Grant.TakesPods {
+			copies += min(int(n.Grant.Target.CPU/least.CPU), int(n.Grant.Target.Memory/least.Memory))
+		}
+	}
+	return copies >= g.size
+}

@@ -1,0 +1,141 @@
+package adapter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/internal/kube/lentpod"
+	"sublet.example/sublet/internal/kube/podspec"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/v1"
+	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
+)
+
+// kubeletsWord is how long a kubelet has to show an end by itself. It tries a status again every 10 s.
+const kubeletsWord = 30 * time.Second
+
+func isLent(pod *corev1.Pod) bool { return pod.Spec.SchedulerName == lentpod.SchedulerName }
+
+func isGated(pod *corev1.Pod) bool {
+	return slices.Contains(pod.Spec.SchedulingGates, corev1.PodSchedulingGate{Name: lentpod.Gate})
+}
+
+// changedLent is Changed for a lent pod.
+func (t *term) changedLent(pod *corev1.Pod) {
+	if kubeapi.Finished(pod) {
+		t.Deleted(pod)
+		return
+	}
+	news := lentFacts{
+		namespace: pod.Namespace, name: pod.Name, boundTo: pod.Spec.NodeName, gated: isGated(pod),
+		held: slices.ContainsFunc(pod.Spec.SchedulingGates, func(g corev1.PodSchedulingGate) bool { return g.Name != lentpod.Gate }),
+		unschedulable: slices.ContainsFunc(pod.Status.Conditions, func(c corev1.PodCondition) bool {
+			return c.Type == corev1.PodScheduled && c.Reason == corev1.PodReasonUnschedulable
+		}),
+	}
+	news.Lent, _ = podspec.BuildLent(pod) // The extender gives the error to the scheduler, which shows it.
+	if news.boundTo == "" {
+		news.wishes = wishesOf(pod)
+	}
+	id := uid(pod.UID)
+	t.locked(func(now mono.Time) {
+		t.core.seenLent(now, id, facts{deleting: pod.DeletionTimestamp != nil, work: workOf(pod)}, news)
+		t.objects[id] = &object{Pod: pod}
+		t.queue.Add(id)
+	})
+}
+
+// syncLent is sync for a lent pod.
+func (t *term) syncLent(ctx context.Context, o *object) error {
+	var next plan
+	var due bool
+	t.locked(func(now mono.Time) { next, due = t.core.planOf(now, uid(o.UID)) })
+	switch {
+	case !due:
+		return nil
+	case next.stage.final():
+		return t.report(ctx, o, next)
+	case o.Spec.NodeName != "":
+		return nil
+	case next.nominate && o.Status.NominatedNodeName != next.nominee:
+		return t.patch(ctx, o, kubeapi.Patch{"status": kubeapi.Patch{"nominatedNodeName": next.nominee}}, "status")
+	case next.ungate && isGated(o.Pod):
+		t.node.begin()
+		return t.patch(ctx, o, kubeapi.Patch{"spec": kubeapi.Patch{"schedulingGates": []kubeapi.Patch{{"name": lentpod.Gate, "$patch": "delete"}}}})
+	case next.bind:
+		return t.bindLent(ctx, o, next)
+	}
+	return nil
+}
+
+func (t *term) patch(ctx context.Context, o *object, patch kubeapi.Patch, subresource ...string) error {
+	return t.wrote(o, t.api.PatchPod(ctx, o.Namespace, o.Name, o.UID, patch, subresource...))
+}
+
+var errUnanswered = errors.New("its node has not answered an earlier adapter yet")
+
+func (t *term) bindLent(ctx context.Context, o *object, next plan) error {
+	if next.inherited {
+		reply, err := client.Call(ctx, t.brokers(), rpc.SchedulerServiceClient.GetContainer, &pb.GetContainerRequest{Id: string(next.container)})
+		if err != nil {
+			return err
+		}
+		if reply.GetContainer().GetState() != pb.State_STATE_RUNNING {
+			return errUnanswered
+		}
+	}
+	if err := t.node.look(ctx); err != nil {
+		return err
+	}
+	return t.wrote(o, t.api.Bind(ctx, o.Pod, next.node, map[string]string{lentpod.ContainerAnnotation: string(next.container)}))
+}
+
+// report makes a lent pod show its end, one write at a time. The end is confirmed only once the watch has shown the deletion.
+func (t *term) report(ctx context.Context, o *object, next plan) error {
+	id, end, deleting := uid(o.UID), endOf(next.fate), o.DeletionTimestamp != nil
+	unanswered := next.stage == ended && (deleting && end.Reason == container.NodeLost || !deleting && next.end.Reason == container.Exited)
+	switch {
+	case unanswered && next.finalFor < t.kubeletsWord:
+		t.queue.AddAfter(id, t.kubeletsWord-next.finalFor)
+		return nil
+	case unanswered && deleting: // No kubelet will finish it, and a Job would wait for that. The grant's lease has run out, so it is dead.
+		if err := t.api.DeletePod(ctx, o.Namespace, o.Name, o.UID, new(int64(0))); err != nil {
+			return err
+		}
+		return t.patch(ctx, o, kubeapi.Patch{"status": kubeapi.Patch{"phase": corev1.PodFailed}}, "status")
+	case deleting:
+		t.locked(func(mono.Time) { t.core.reported(id) })
+		return nil
+	case next.stage == lost:
+		if err := t.stillLeads(ctx); err != nil {
+			return err
+		}
+	}
+	if !next.end.Reason.Kill() { // The core mourns those.
+		next.end = end
+		t.mourn(obituary{o.Namespace, o.Name, id, next.fate})
+	}
+	return t.wrote(o, t.api.Disrupt(ctx, o.Namespace, o.Name, o.UID, end))
+}
+
+// endOf returns why a pod that has not finished never will.
+func endOf(f fate) container.End {
+	switch {
+	case f.stage == lost:
+		return container.End{Reason: container.NodeLost, Detail: "Sublet's ledger has no admission for it, as after a restore from a backup"}
+	case f.stage == rejected:
+		return container.End{Reason: container.FailedToStart, Detail: f.end.Detail}
+	case f.end.Reason == container.Exited:
+		return container.End{Reason: container.NodeFault, Detail: fmt.Sprintf(
+			"node %s has stopped it, but its kubelet shows no result, as when sublet-nri was down at a container's start", f.node)}
+	}
+	return f.end
+}

@@ -1,0 +1,169 @@
+package adapter
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// maxAwaited bounds the offers that the scheduler has yet to look at. It takes one pod at a time, so more would only keep
+	// room idle, and grow stale.
+	maxAwaited = 256
+	// askingSlack is how many more may be made ahead of a pod that the scheduler is asking about.
+	askingSlack = 32
+	// offerLife outlasts the scheduler's podMaxBackoffSeconds.
+	offerLife = 15 * time.Second
+	// volumesWithin is the life of an offer while the scheduler has the pod's volumes made.
+	volumesWithin = 2 * time.Minute
+	// bindWithin is within the scheduler's httpTimeout.
+	bindWithin = 25 * time.Second
+)
+
+// These reach the pod's condition PodScheduled. They never vary, since each new text costs a write.
+var (
+	errNoRoom     = errors.New("no node that suits this pod has lent room for it yet, within its team's quota")
+	errNotSeen    = errors.New("the adapter has not caught up with this pod yet")
+	errOfferEnded = errors.New("the room that was kept for this pod has gone")
+)
+
+// offer keeps room for a lent pod, until the scheduler has applied Kubernetes' own filters.
+func (c *core) offer(now mono.Time, p *pod, node *session.Node) {
+	g := p.lent.group
+	p.stage, p.turn = offered, &turn{node: node, room: p.spec.Request, until: now.Add(offerLife), held: g != nil && g.state < released}
+	c.offers[p.uid] = p
+	c.lines.keep(now, node, p.turn.room)
+	c.account(p)
+	c.touch(p.uid)
+}
+
+// withdraw lets go of a pod's offer, if it has one.
+func (c *core) withdraw(now mono.Time, p *pod) {
+	if c.offers[p.uid] == p {
+		delete(c.offers, p.uid)
+		c.letGo(now, p.turn)
+		p.turn = nil
+		c.touch(p.uid)
+	}
+}
+
+// requeue puts a pod that has lost its offer back at the head of its line.
+func (c *core) requeue(now mono.Time, p *pod, why error) {
+	c.unqueue(now, p)
+	p.lent.reply(why)
+	if g := p.lent.group; g != nil && g.state == resting {
+		c.groups.touch(g)
+		return
+	}
+	c.prepareLent(p)
+	c.lines.putBack(p)
+}
+
+// lapse ends an offer that was not taken in time. If the scheduler could have taken it, the pod passes no node's filters, and
+// would hold room for ever.
+func (c *core) lapse(now mono.Time, p *pod) {
+	if p.lent.gated || p.turn.chosen {
+		c.requeue(now, p, errOfferEnded)
+		return
+	}
+	c.unqueue(now, p)
+	p.lent.parked = true
+}
+
+// choose answers the scheduler, for which some nodes have passed Kubernetes' own filters. It asks first about the pod's
+// nominee alone, and if that fails, about every node.
+func (c *core) choose(now mono.Time, l ledger, id uid, nominee string, passed []string) (string, error) {
+	if _, known := c.fateOf(id); !known || c.pods[id].lent == nil || c.pods[id].lent.Lent == nil {
+		return "", errNotSeen
+	}
+	p := c.pods[id]
+	switch {
+	case p.stage.live() && slices.Contains(passed, p.node):
+		return p.node, nil
+	case p.stage.live() || p.stage.final():
+		return "", errNotWaiting
+	case p.stage == offered && c.lines.canKeep(p.turn.node) && slices.Contains(passed, p.turn.node.Grant.Node):
+		return c.take(now, p), nil
+	case p.stage == offered && nominee != p.turn.node.Grant.Node && slices.Equal(passed, []string{nominee}):
+		return "", errNoRoom // The nominee is that of an earlier offer.
+	}
+	// It goes through the line like any other, so that quotas, priorities and claims hold.
+	p.lent.parked = false
+	c.requeue(now, p, errOfferEnded)
+	c.narrow(now, p.lent.class, passed)
+	c.place(now, l, func() bool { return p.stage == queued && c.awaited < maxAwaited+askingSlack })
+	if p.stage != offered || p.turn.held {
+		return "", errNoRoom
+	}
+	return c.take(now, p), nil
+}
+
+// take notes that the scheduler has taken a pod's offer, and returns its node.
+func (c *core) take(now mono.Time, p *pod) string {
+	p.turn.chosen, p.turn.until = true, now.Add(offerLife)
+	if p.lent.wishes.claims {
+		p.turn.until = now.Add(volumesWithin)
+	}
+	c.account(p)
+	return p.turn.node.Grant.Node
+}
+
+// bind takes the scheduler's call to bind a pod. answer is called once, unless the session ends first.
+func (c *core) bind(now mono.Time, id uid, node string, answer func(error)) {
+	if _, known := c.fateOf(id); !known || c.pods[id].lent == nil {
+		answer(errNotSeen)
+		return
+	}
+	p := c.pods[id]
+	p.lent.reply(errOfferEnded)
+	switch {
+	case p.lent.boundTo == node:
+		answer(nil)
+	case p.stage.live() && p.node == node:
+		p.lent.answer = answer
+	case p.stage == offered && p.turn.chosen && p.turn.node.Grant.Node == node:
+		p.lent.answer, p.bindBy = answer, now.Add(bindWithin)
+		c.awaitAdmission(p)
+	default:
+		answer(errOfferEnded)
+	}
+}
+
+func (c *core) awaitAdmission(p *pod) {
+	p.turn.chosen, p.turn.held, p.turn.binding, p.turn.until = true, false, true, p.bindBy
+	c.binding = append(c.binding, p)
+	c.account(p)
+}
+
+// admit asks the nodes for the pods that the scheduler wants bound.
+func (c *core) admit(now mono.Time, l ledger) {
+	c.binding = slices.DeleteFunc(c.binding, func(p *pod) bool {
+		switch {
+		case p.stage != offered || p.turn == nil || !p.turn.binding:
+		case !c.lines.canKeep(p.turn.node):
+			c.requeue(now, p, errOfferEnded)
+		case l.Window() == 0 || !p.spec.Request.Fits(p.turn.node.Free()): // The node rests after a refusal.
+			return false
+		default:
+			node := p.turn.node
+			c.withdraw(now, p)
+			c.start(now, l, p, node)
+		}
+		return true
+	})
+}
+
+// refusedLent takes a node's refusal of a pod that is still unbound.
+func (c *core) refusedLent(now mono.Time, p *pod, why container.Refusal) {
+	if retriedInPlace(why) && now < p.bindBy {
+		c.offer(now, p, c.lines.nodes[p.nodeIndex])
+		c.awaitAdmission(p)
+		return
+	}
+	c.requeue(now, p, fmt.Errorf("its node refused it as %v, so it waits for another", why))
+}

@@ -23,7 +23,7 @@ var writeSettings = flag.Bool("write-settings", false, "rewrite the tables of do
 func TestTheManualListsEverySettingOfEachServer(t *testing.T) {
 	const page, first = "../../docs/settings.md", "\n## Every command\n"
 	want := first + settingsTable(modelOf(new(commands)).Flags)
-	for _, path := range []string{"broker", "ledger serve", "scheduler", "agent", "pki serve", "kube"} {
+	for _, path := range []string{"broker", "ledger serve", "scheduler", "agent", "pki serve", "kube run", "kube tokens"} {
 		command := modelOf(commandsWith(strings.Fields(path)[0])).Node
 		for name := range strings.FieldsSeq(path) {
 			command = command.Children[slices.IndexFunc(command.Children, func(n *kong.Node) bool { return n.Name == name })]

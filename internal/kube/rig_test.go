@@ -49,7 +49,7 @@ type rig struct {
 }
 
 func newKubernetes(t *testing.T) *rig {
-	r := &rig{Cluster: kubetest.New(t), t: t, machines: &machines{starts: map[string][]container.ID{}, ends: map[container.ID]container.End{}}}
+	r := &rig{Cluster: kubetest.New(t), t: t, machines: newMachines()}
 	kubetest.Must(t, build())
 	r.Kubectl("apply", "-f", manifests+"adapter-roles.yaml", "-f", manifests+"allow-namespace.yaml")
 	r.account = r.KubeconfigFor(r.Token("sublet-kube"), "127.0.0.1")
@@ -93,6 +93,10 @@ type machines struct {
 	mu     sync.Mutex
 	starts map[string][]container.ID // By the pod's UID.
 	ends   map[container.ID]container.End
+}
+
+func newMachines() *machines {
+	return &machines{starts: map[string][]container.ID{}, ends: map[container.ID]container.End{}}
 }
 
 func (m *machines) Node(int) history.NodeSink { return m }

@@ -94,10 +94,10 @@ func (c *Cluster) StartServer() {
 func (c *Cluster) KillServer() { c.server.Kill() }
 
 // StartControllers starts the stock controller manager. Only its rate limit is raised.
-func (c *Cluster) StartControllers() {
+func (c *Cluster) StartControllers(flags ...string) {
 	c.tb.Helper()
-	manager := Start(c.tb, "kube-controller-manager", "--kubeconfig", c.Kubeconfig, "--leader-elect=false", "--secure-port=0",
-		"--kube-api-qps=1000", "--kube-api-burst=1000", "--root-ca-file", c.path(pki.CAFile), "--flex-volume-plugin-dir", c.path("plugins"))
+	manager := Start(c.tb, "kube-controller-manager", append(flags, "--kubeconfig", c.Kubeconfig, "--leader-elect=false", "--secure-port=0",
+		"--kube-api-qps=1000", "--kube-api-burst=1000", "--root-ca-file", c.path(pki.CAFile), "--flex-volume-plugin-dir", c.path("plugins"))...)
 	manager.Await("the controllers", func() bool {
 		_, err := c.Try("", "get", "serviceaccount", "default")
 		return err == nil

@@ -1,0 +1,68 @@
+{{- /*
+Kubernetes checks host names and knows nothing of Sublet's roles, so what it calls has a CA of its own. Its key is thrown away.
+An upgrade keeps the certificate; to replace that, delete the Secret first.
+*/}}
+{{- $tls := (lookup "v1" "Secret" .Release.Namespace "sublet-serving").data }}
+{{- if not $tls }}
+{{- $ca := genCAWithKey "sublet-serving" 3650 (genPrivateKey "ecdsa") }}
+{{- $ips := compact (list (regexReplaceAll ":[0-9]+$" .Values.adapterAddress "" | trimAll "[]")) }}
+{{- $names := list (printf "sublet-adapter.%s.svc" .Release.Namespace) "tokens.sublet.invalid" }}
+{{- $pair := genSignedCertWithKey "sublet" $ips $names 3650 $ca (genPrivateKey "ecdsa") }}
+{{- $tls = dict "ca.crt" (b64enc $ca.Cert) "tls.crt" (b64enc $pair.Cert) "tls.key" (b64enc $pair.Key) }}
+{{- end }}
+apiVersion: v1
+kind: Secret
+metadata: {name: sublet-serving}
+type: kubernetes.io/tls
+data: {{ toJson $tls }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: sublet-ca}
+data:
+  {{- if .Values.external.brokers }}
+  ca.crt: {{ required "external.brokers needs external.ca" .Values.external.ca | quote }}
+  {{- else }}
+  ca.crt: {{ get $tls "ca.crt" | b64dec | quote }}
+  {{- end }}
+---
+{{- define "sublet.hook" -}}
+clientConfig:
+  caBundle: {{ last . }}
+  {{- with first . }}
+  {{- if .Values.adapterAddress }}
+  url: https://{{ .Values.adapterAddress }}/mutate
+  {{- else }}
+  service: {name: sublet-adapter, namespace: {{ quote .Release.Namespace }}, port: 7431, path: /mutate}
+  {{- end }}
+  {{- end }}
+admissionReviewVersions: [v1]
+sideEffects: None
+failurePolicy: Fail
+timeoutSeconds: 5
+reinvocationPolicy: IfNeeded
+{{- end }}
+{{- $hook := include "sublet.hook" (list . (get $tls "ca.crt")) }}
+# The API server itself picks the pods that asked, so a webhook that is down holds up no other.
+apiVersion: admissionregistration.k8s.io/v1
+kind: MutatingWebhookConfiguration
+metadata: {name: sublet}
+webhooks:
+  - name: pod.sublet.example
+    objectSelector: {matchLabels: {sublet.example/lent: "true"}}
+    rules:
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods/ephemeralcontainers], operations: [UPDATE]}
+    {{- $hook | nindent 4 }}
+  - name: namespace.sublet.example
+    namespaceSelector:
+      matchLabels: {sublet.example/lent: "true"}
+      matchExpressions: [{key: kubernetes.io/metadata.name, operator: NotIn, values: [kube-system, {{ quote .Release.Namespace }}]}]
+    objectSelector: {matchExpressions: [{key: sublet.example/lent, operator: NotIn, values: ["true", "false"]}]}
+    matchConditions:
+      - name: not-a-part-of-its-node
+        expression: "!object.metadata.?ownerReferences.orValue([]).exists(o, o.kind in ['DaemonSet', 'Node'])"
+      - name: not-for-the-virtual-node
+        expression: "!object.spec.schedulerName.matches('^sublet(-|$)')"
+    rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
+    {{- $hook | nindent 4 }}

@@ -32,7 +32,7 @@ external:
   ca: "" # ca.crt of its ConfigMap sublet-ca.
 
 agent:
-  enabled: true # Turn it off if the hosts run the agent under systemd, with lent-pods.
+  enabled: true # Turn it off if the hosts run the packaged agent, with lent-pods.
   args: [] # Flags of `sublet agent`.
   resources: # Give it no CPU limit: it must act within milliseconds.
     requests: {cpu: 100m, memory: 128Mi}

@@ -24,12 +24,7 @@ type Lending struct {
 }
 
 // Chart returns the folder of the Helm chart.
-func (c *Cluster) Chart() string {
-	c.tb.Helper()
-	root, err := exec.CommandContext(c.tb.Context(), "go", "list", "-m", "-f", "{{.Dir}}").Output()
-	Must(c.tb, err)
-	return filepath.Join(strings.TrimSpace(string(root)), "deploy/helm/sublet")
-}
+func (c *Cluster) Chart() string { return Source(c.tb, "deploy/helm/sublet") }
 
 // Helm runs helm on the namespace sublet, and returns all that it printed.
 func (c *Cluster) Helm(args ...string) string {

@@ -20,11 +20,16 @@ type handedCmd struct {
 	Args []string `arg:"" optional:""`
 }
 
+// The exec must come from the main thread. From any other it ends that one, and so loses the signal that this process was to get at
+// its parent's death, and sends that signal to any children that it has inherited.
+func init() { runtime.LockOSThread() }
+
 // BeforeReset is the first hook that kong calls, so the settings are left for the other program to read.
 func (*commands) BeforeReset(call *kong.Context) error {
 	if command := call.Selected(); command != nil && command.Passthrough {
 		return become(command, call.Args)
 	}
+	runtime.UnlockOSThread()
 	return nil
 }
 

@@ -48,6 +48,8 @@ type Logs struct {
 	Node    string           // Optional. With it, output that the node still has outlives the ledger's record.
 	Offset  int64            // Of the next byte to read.
 	Dropped int64            // Bytes that were skipped, because the node's bound on logs had dropped them.
+	// ReadAhead bounds the bytes that are asked for and not yet written. Zero means 16 MiB.
+	ReadAhead int
 
 	// Patience is how long the brokers, or the node, may be out of reach before a copy gives up. It starts afresh with each answer.
 	Patience time.Duration
@@ -57,8 +59,12 @@ type Logs struct {
 // RestartPatience is a [Logs.Patience] that outlasts the restart of an agent or of every broker.
 const RestartPatience = 2 * time.Minute
 
-// The pause between two reads that bring nothing doubles, so that many followers cost a broker little.
-const firstPoll, lastPoll = 100 * time.Millisecond, time.Second
+const (
+	// A broker holds a read until there is output. If it does not, the time between two that bring nothing doubles.
+	firstPoll, lastPoll = 100 * time.Millisecond, time.Second
+	// gatherFor is the least time between two reads that keep up with a container, so that many followers cost a broker little.
+	gatherFor = 50 * time.Millisecond
+)
 
 // closesWithin is how long [Logs.CopyToEnd] waits for more from a node that has not closed the output yet.
 const closesWithin = time.Minute
@@ -83,33 +89,47 @@ func (l *Logs) CopyToEnd(ctx context.Context, w io.Writer) error {
 // copy reads until the end of the output, or until wait refuses once it has all that there was.
 func (l *Logs) copy(ctx context.Context, w io.Writer, wait func(silence time.Duration) bool) (done bool, _ error) {
 	var soFar int64 // As of the first read. A busy container always has more by the next.
+	ahead, caughtUp := newReadAhead(l), false
 	for poll, heard := firstPoll, time.Now(); ; {
-		chunk, err := l.read(ctx)
+		request, asked := l.request(l.Offset, ahead.piece), time.Now()
+		request.Wait = caughtUp && wait(0)
+		chunk, err := l.read(ctx, request)
 		if err == nil {
 			if err := l.write(w, chunk); err != nil {
 				return false, err
 			}
 		}
-		soFar = cmp.Or(soFar, chunk.GetWritten())
+		empty, pause := len(chunk.GetData()) == 0, time.Duration(0)
+		soFar, caughtUp = cmp.Or(soFar, chunk.GetWritten()), err == nil && (empty || l.Offset == chunk.GetSize())
 		switch {
-		case connect.CodeOf(err) == connect.CodeResourceExhausted:
+		case isLimit(err):
+			pause, poll = poll, min(2*poll, lastPoll)
 		case err != nil:
 			return false, fmt.Errorf("read %v of %s: %w", l.Output, l.ID, err)
-		case chunk.GetDone(), len(chunk.GetData()) == 0 && !wait(time.Since(heard)), soFar > 0 && l.Offset >= soFar && !wait(0):
+		case chunk.GetDone(), empty && !wait(time.Since(heard)), soFar > 0 && l.Offset >= soFar && !wait(0):
 			return chunk.GetDone(), nil
-		case len(chunk.GetData()) > 0:
+		case empty && request.GetWait():
+			pause, poll = poll, min(2*poll, lastPoll)
+		case empty:
+		case caughtUp:
+			pause, poll, heard = gatherFor, firstPoll, time.Now()
+		default:
+			if err := ahead.copy(ctx, w, chunk.GetSize()); err != nil {
+				return false, err
+			}
 			poll, heard = firstPoll, time.Now()
-			continue
 		}
-		if err := mono.Sleep(ctx, poll); err != nil {
+		if err := mono.Sleep(ctx, pause-time.Since(asked)); err != nil {
 			return false, err
 		}
-		poll = min(2*poll, lastPoll)
 	}
 }
 
-func (l *Logs) read(ctx context.Context) (*pb.ReadLogsResponse, error) {
-	request := &pb.ReadLogsRequest{Id: string(l.ID), Offset: l.Offset, Stderr: l.Output.Stderr, File: l.Output.File, Node: l.Node}
+func (l *Logs) request(offset int64, limit int) *pb.ReadLogsRequest {
+	return &pb.ReadLogsRequest{Id: string(l.ID), Offset: offset, Limit: int32(limit), Stderr: l.Output.Stderr, File: l.Output.File, Node: l.Node}
+}
+
+func (l *Logs) read(ctx context.Context, request *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
 	for began, told := time.Now(), false; ; told = true {
 		chunk, err := Call(ctx, l.Brokers, subletv1connect.SchedulerServiceClient.ReadLogs, request)
 		if !Unavailable(err) || time.Since(began) >= l.Patience || mono.Sleep(ctx, firstPoll) != nil {

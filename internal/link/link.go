@@ -6,6 +6,7 @@
 package link
 
 import (
+	"cmp"
 	"io"
 	"time"
 
@@ -236,10 +237,21 @@ type LogQuery struct {
 	ID     container.ID
 	Output container.Output
 	Offset int64
+	Limit  int  // See Most.
+	Wait   bool // The answer may wait for up to LogWait, until there is something at Offset or the output has ended.
 }
 
-// MaxLogChunk bounds LogChunk.Data.
-const MaxLogChunk = 64 << 10
+// Most returns how many bytes may be sent. A node of 0.3.0 sends up to UsualLogChunk whatever it is asked.
+func (q LogQuery) Most() int { return min(cmp.Or(max(0, q.Limit), UsualLogChunk), MaxLogChunk) }
+
+const (
+	// MaxLogChunk bounds LogChunk.Data.
+	MaxLogChunk = 1 << 20
+	// UsualLogChunk is the most that a broker of 0.3.0 accepts.
+	UsualLogChunk = 64 << 10
+	// LogWait is short of the time after which a client asks a second broker.
+	LogWait = time.Second
+)
 
 // LogChunk answers a LogQuery.
 type LogChunk struct {
@@ -250,6 +262,7 @@ type LogChunk struct {
 	Error  string
 	// Written is how many bytes a stream that is still open has had. It is zero otherwise.
 	Written int64
+	Size    int64  // The offset at which the output ends at present. Zero from 0.3.0.
 	Pool    string // The node's when the container began. It may be empty, and always is until the end.
 }
 

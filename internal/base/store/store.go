@@ -22,6 +22,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,7 @@ type Store struct {
 	trialName   string                          // See tryWriting.
 	expected    *atomic.Pointer[link.StoreSeen] // See Expect.
 	folder      string                          // Empty unless it is one.
+	indexes     *sync.Map                       // By container. See indexKept.
 }
 
 // An agent copies outside batch's throttle, so it moves no more than this in a second, all containers together.
@@ -69,7 +71,7 @@ const mostPerSecond = 128 << 20
 func New(b Bucket) *Store {
 	return &Store{
 		bucket: b, pace: rate.NewLimiter(mostPerSecond, maxChunk), giveUpAfter: giveUpAfter, trialName: "v1/check-" + rand.Text(),
-		expected: new(atomic.Pointer[link.StoreSeen]), makingID: semaphore.NewWeighted(1),
+		expected: new(atomic.Pointer[link.StoreSeen]), makingID: semaphore.NewWeighted(1), indexes: new(sync.Map),
 	}
 }
 
@@ -162,16 +164,16 @@ var (
 	ErrNotWritten = errors.New(container.NotWritten)
 )
 
-// Chunk is a piece of an output.
-type Chunk struct {
-	Offset int64
-	Data   []byte
-	Done   bool
-}
-
-const maxChunk = 1 << 20
+const (
+	maxChunk = 1 << 20
+	// indexKept is how long the index of a large output is remembered. It never changes, and each piece would read it again.
+	indexKept = time.Second
+)
 
 func (s *Store) index(ctx context.Context, id container.ID) (parts []entry, _ error) {
+	if recent, ok := s.indexes.Load(id); ok {
+		return recent.([]entry), nil
+	}
 	index, err := s.getBytes(ctx, outputName(id, indexName), 0, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrNotStored
@@ -180,6 +182,10 @@ func (s *Store) index(ctx context.Context, id container.ID) (parts []entry, _ er
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the store's index of %s: %w", id, err)
+	}
+	if slices.ContainsFunc(parts, func(p entry) bool { return p.Size > maxChunk }) {
+		s.indexes.Store(id, parts)
+		time.AfterFunc(indexKept, func() { s.indexes.Delete(id) })
 	}
 	return parts, nil
 }
@@ -193,27 +199,36 @@ func (s *Store) PoolOf(ctx context.Context, id container.ID) (string, error) {
 	return parts[0].Pool, nil
 }
 
-// ReadOutput returns a piece of an output, from offset or from the first byte that was kept.
-func (s *Store) ReadOutput(ctx context.Context, id container.ID, output container.Output, offset int64) (Chunk, error) {
-	parts, err := s.index(ctx, id)
+// ReadOutput returns a piece of an output, from the query's offset or from the first byte that was kept.
+func (s *Store) ReadOutput(ctx context.Context, q link.LogQuery) (link.LogChunk, error) {
+	parts, err := s.index(ctx, q.ID)
 	if err != nil {
-		return Chunk{}, err
+		return link.LogChunk{}, err
 	}
-	i := slices.IndexFunc(parts, func(p entry) bool { return p.Stderr == output.Stderr && p.File == output.File })
+	i := slices.IndexFunc(parts, func(p entry) bool { return p.Stderr == q.Output.Stderr && p.File == q.Output.File })
 	if i < 0 {
-		return Chunk{}, ErrNotWritten
+		return link.LogChunk{}, ErrNotWritten
 	}
 	p := parts[i]
-	chunk := Chunk{Offset: max(offset, p.Start)}
-	left := p.Start + p.Size - chunk.Offset
-	if chunk.Done = left <= maxChunk; left <= 0 {
+	chunk := link.LogChunk{Offset: max(q.Offset, p.Start), Size: p.Start + p.Size}
+	left := chunk.Size - chunk.Offset
+	chunk.Done = left <= int64(q.Most())
+	if left <= 0 {
 		return chunk, nil
 	}
-	length := min(left, maxChunk)
-	if chunk.Data, err = s.getBytes(ctx, outputName(id, p.name(i)), chunk.Offset-p.Start, length); err == nil && int64(len(chunk.Data)) != length {
-		err = fmt.Errorf("the store's copy of %v of %s is cut short", output, id)
+	chunk.Data = make([]byte, min(left, int64(q.Most())))
+	object, err := s.bucket.Get(ctx, outputName(q.ID, p.name(i)), chunk.Offset-p.Start, int64(len(chunk.Data)))
+	if err != nil {
+		return link.LogChunk{}, err
 	}
-	return chunk, err
+	defer object.Close()
+	if _, err := io.ReadFull(object, chunk.Data); err != nil {
+		return link.LogChunk{}, fmt.Errorf("the store's copy of %v of %s is cut short: %w", q.Output, q.ID, err)
+	}
+	if more, _ := io.CopyN(io.Discard, object, 1); more > 0 { // A server that ignores a range sends the object from its start.
+		return link.LogChunk{}, fmt.Errorf("the store sent more of %v of %s than was asked for", q.Output, q.ID)
+	}
+	return chunk, nil
 }
 
 func (s *Store) putBytes(ctx context.Context, name string, b []byte) error {

@@ -101,7 +101,7 @@ type allowance struct {
 	nodeScans, recordScans *semaphore.Weighted
 }
 
-// Some calls have allowances apart. Each `sublet run` polls for output, and a few dozen of those would leave no call for
+// Some calls have allowances apart. Each `sublet run` waits for output, and a few dozen of those would leave no call for
 // the operator on duty, or for a scheduler that passes them on. And the stop switch must work whatever else is going on.
 const (
 	outputReaders pki.Role = "readers of output"
@@ -127,7 +127,7 @@ func newAllowances() map[pki.Role]allowance {
 		pki.Operator:  allow(256, 500, broker.MaxWatchers/8),
 		pki.Viewer:    allow(256, 200, broker.MaxWatchers/4),
 		pki.Authority: allow(64, 500, 0),
-		outputReaders: allow(256, 2000, 0),
+		outputReaders: allow(maxOutputReads+maxOutputWaits, 2000, maxOutputWaits),
 		inputWriters:  allow(256, 2000, 0),
 		stoppers:      allow(64, 100, 0),
 	}

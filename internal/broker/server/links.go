@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sublet.example/sublet/internal/base/inflight"
 	"sublet.example/sublet/internal/base/tlslisten"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
@@ -31,6 +32,8 @@ type agent struct {
 	movedAt  mono.Time // When it was last asked to move.
 
 	inputUnanswered atomic.Int64 // In bytes. It needs no lock.
+
+	output atomic.Pointer[inflight.Window] // Nil until there is a large read.
 }
 
 func (a *agent) Welcome(w link.Welcome) {

@@ -1,14 +1,17 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/inflight"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/link"
@@ -26,7 +29,41 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 		return nil, invalid("file", "can't go with stderr")
 	case len(output.File) > apipb.MaxPath:
 		return nil, invalid("file", "is too long for a path")
+	case r.GetLimit() < 0:
+		return nil, invalid("limit", "must not be negative")
 	}
+	leave, err := s.admitRead(r)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	return s.readOutput(ctx, output, r)
+}
+
+const (
+	// Reads that may wait for output have small replies, so many more of them can be under way.
+	maxOutputReads, maxOutputWaits = 256, 2048
+	// A node's reports queue behind its output, for about this long.
+	outputQueueing = 30 * time.Millisecond
+)
+
+// admitRead counts a read, and lowers its limit and its wait to what it gets.
+func (s *server) admitRead(r *pb.ReadLogsRequest) (leave func(), _ error) {
+	r.Limit = min(cmp.Or(r.GetLimit(), link.MaxLogChunk), link.MaxLogChunk)
+	if waits := s.allowances[outputReaders].watchers; r.GetWait() {
+		r.Limit, r.Wait = min(r.GetLimit(), link.UsualLogChunk), waits.TryAcquire(1)
+		if r.GetWait() {
+			return func() { waits.Release(1) }, nil
+		}
+	}
+	if s.outputReads.Add(1) > maxOutputReads {
+		s.outputReads.Add(-1)
+		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too many calls from the role %s", outputReaders))
+	}
+	return func() { s.outputReads.Add(-1) }, nil
+}
+
+func (s *server) readOutput(ctx context.Context, output container.Output, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, logsTimeout)
 	defer cancel()
 	record, err := s.container(ctx, r.GetId())
@@ -43,10 +80,10 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 	}
 	var unstored error
 	if s.opts.Store != nil && record.State == container.Ended { // First, since a node that is gone is slow to say so.
-		chunk, err := s.opts.Store.ReadOutput(ctx, record.ID, output, r.GetOffset())
+		chunk, err := s.opts.Store.ReadOutput(ctx, queryOf(output, r))
 		switch err = s.doubtAbsence(err); {
 		case err == nil:
-			return chunkResponse(chunk.Offset, chunk.Data, chunk.Done), nil
+			return chunkResponse(&chunk), nil
 		case errors.Is(err, store.ErrNotWritten):
 			return nil, connect.NewError(connect.CodeNotFound, err)
 		case !errors.Is(err, store.ErrNotStored):
@@ -81,8 +118,14 @@ func (s *server) readForgotten(ctx context.Context, output container.Output, r *
 	return response, nil
 }
 
-func chunkResponse(offset int64, data []byte, done bool) *pb.ReadLogsResponse {
-	return &pb.ReadLogsResponse{Data: data, Offset: offset, NextOffset: offset + int64(len(data)), Done: done}
+func queryOf(output container.Output, r *pb.ReadLogsRequest) link.LogQuery {
+	return link.LogQuery{ID: container.ID(r.GetId()), Output: output, Offset: r.GetOffset(), Limit: int(r.GetLimit()), Wait: r.GetWait()}
+}
+
+func chunkResponse(c *link.LogChunk) *pb.ReadLogsResponse {
+	return &pb.ReadLogsResponse{
+		Data: c.Data, Offset: c.Offset, NextOffset: c.Offset + int64(len(c.Data)), Done: c.Done, Written: c.Written, Size: c.Size, Pool: c.Pool,
+	}
 }
 
 func (s *server) readFromNode(ctx context.Context, record container.Record, output container.Output, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
@@ -92,9 +135,7 @@ func (s *server) readFromNode(ctx context.Context, record container.Record, outp
 	if !here {
 		return askOwner(ctx, s, record.Node, func(ctx context.Context, p *peer) (*pb.ReadLogsResponse, error) { return p.ReadLogs(ctx, r) })
 	}
-	chunk, err := s.logChunks.ask(ctx, a, func(tag uint64) wire.Message {
-		return wire.Message{LogQuery: &link.LogQuery{Tag: tag, ID: record.ID, Output: output, Offset: r.GetOffset()}}
-	})
+	chunk, err := s.askForOutput(ctx, a, queryOf(output, r))
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("node %s did not answer: %w", record.Node, err)
@@ -105,7 +146,28 @@ func (s *server) readFromNode(ctx context.Context, record container.Record, outp
 	case chunk.Error != "":
 		return nil, fmt.Errorf("node %s: %q", record.Node, container.Clip(chunk.Error))
 	}
-	response := chunkResponse(chunk.Offset, chunk.Data, chunk.Done)
-	response.Written, response.Pool = chunk.Written, chunk.Pool
-	return response, nil
+	return chunkResponse(chunk), nil
+}
+
+// askForOutput has large reads take turns in the link's window. Small ones go ahead of them.
+func (s *server) askForOutput(ctx context.Context, a *agent, q link.LogQuery) (chunk *link.LogChunk, err error) {
+	question := func(tag uint64) wire.Message {
+		q.Tag = tag
+		return wire.Message{LogQuery: &q}
+	}
+	if q.Limit <= link.UsualLogChunk {
+		return s.logChunks.ask(ctx, a, question)
+	}
+	if a.output.Load() == nil {
+		a.output.CompareAndSwap(nil, inflight.New(2*link.UsualLogChunk, 4*link.MaxLogChunk, outputQueueing))
+	}
+	err = a.output.Load().Use(ctx, q.Limit, func(allowed int) (_ int, err error) {
+		q.Limit = allowed
+		chunk, err = s.logChunks.ask(ctx, a, question)
+		if err != nil {
+			return 0, err
+		}
+		return len(chunk.Data), nil
+	})
+	return chunk, err
 }

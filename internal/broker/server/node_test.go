@@ -102,7 +102,8 @@ func (n *node) Forget(id container.ID) {
 	n.containers = slices.DeleteFunc(slices.Clone(n.containers), func(c host.Container) bool { return c.ID == id })
 }
 
-func (n *node) ReadLog(id container.ID, _ container.Output, offset int64) (link.LogChunk, error) {
+func (n *node) ReadLog(q link.LogQuery) (link.LogChunk, error) {
+	id, offset := q.ID, q.Offset
 	if id == "busy" {
 		return link.LogChunk{}, errors.New(link.LogsBusy)
 	}

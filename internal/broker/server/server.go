@@ -116,15 +116,17 @@ type server struct {
 
 	storeFault atomic.Pointer[error] // Of the last look at the store.
 
-	allowances map[pki.Role]allowance
-	specBytes  *semaphore.Weighted
-	changing   chan struct{} // Holds the turn to change the policy.
-	logChunks  nodeReplies[link.LogChunk]
-	inputAcks  nodeReplies[link.InputAck]
-	spares     *spares
-	warnings   *rate.Limiter
-	informed   chan struct{} // Closed once the ledger has said which certificates are revoked.
-	leaving    atomic.Bool
+	allowances  map[pki.Role]allowance
+	specBytes   *semaphore.Weighted
+	changing    chan struct{} // Holds the turn to change the policy.
+	outputReads atomic.Int32  // Under way, and not waiting for output.
+
+	logChunks nodeReplies[link.LogChunk]
+	inputAcks nodeReplies[link.InputAck]
+	spares    *spares
+	warnings  *rate.Limiter
+	informed  chan struct{} // Closed once the ledger has said which certificates are revoked.
+	leaving   atomic.Bool
 
 	mu      sync.Mutex
 	core    *broker.Core

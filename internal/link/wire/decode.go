@@ -56,12 +56,15 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 		m.InputAck = inputAckFrom(k.InputAck)
 	case *linkv1.Frame_LogQuery:
 		q := k.LogQuery
-		m.LogQuery = &link.LogQuery{Tag: q.GetTag(), ID: container.ID(q.GetId()), Offset: q.GetOffset()}
+		m.LogQuery = &link.LogQuery{Tag: q.GetTag(), ID: container.ID(q.GetId()), Offset: q.GetOffset(), Limit: int(q.GetLimit()), Wait: q.GetWait()}
 		m.LogQuery.Output = container.Output{Stderr: q.GetStderr(), File: q.GetFile()}
 		err = apipb.CheckID("log_query.id", m.LogQuery.ID)
 	case *linkv1.Frame_LogChunk:
 		c := k.LogChunk
-		m.LogChunk = &link.LogChunk{Tag: c.GetTag(), Offset: c.GetOffset(), Data: c.GetData(), Done: c.GetDone(), Error: container.Clip(c.GetError()), Written: c.GetWritten(), Pool: c.GetPool()}
+		m.LogChunk = &link.LogChunk{
+			Tag: c.GetTag(), Offset: c.GetOffset(), Data: c.GetData(), Done: c.GetDone(), Error: container.Clip(c.GetError()),
+			Written: c.GetWritten(), Size: c.GetSize(), Pool: c.GetPool(),
+		}
 		if len(c.GetData()) > link.MaxLogChunk {
 			err = fmt.Errorf("log_chunk.data: over %d bytes", link.MaxLogChunk)
 		}

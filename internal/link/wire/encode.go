@@ -72,11 +72,13 @@ func encode(m Message) *linkv1.Frame {
 		f.Kind = &linkv1.Frame_InputAck{InputAck: inputAckTo(m.InputAck)}
 	case m.LogQuery != nil:
 		q := m.LogQuery
-		f.Kind = &linkv1.Frame_LogQuery{LogQuery: &linkv1.LogQuery{Tag: q.Tag, Id: string(q.ID), Offset: q.Offset, Stderr: q.Output.Stderr, File: q.Output.File}}
+		f.Kind = &linkv1.Frame_LogQuery{LogQuery: &linkv1.LogQuery{
+			Tag: q.Tag, Id: string(q.ID), Offset: q.Offset, Stderr: q.Output.Stderr, File: q.Output.File, Limit: int32(q.Limit), Wait: q.Wait,
+		}}
 	case m.LogChunk != nil:
 		c := m.LogChunk
 		f.Kind = &linkv1.Frame_LogChunk{LogChunk: &linkv1.LogChunk{
-			Tag: c.Tag, Offset: c.Offset, Data: c.Data, Done: c.Done, Written: c.Written, Error: container.Clip(c.Error), Pool: c.Pool,
+			Tag: c.Tag, Offset: c.Offset, Data: c.Data, Done: c.Done, Written: c.Written, Size: c.Size, Error: container.Clip(c.Error), Pool: c.Pool,
 		}}
 	}
 	return f

@@ -37,6 +37,8 @@ type Options struct {
 	Joined     func(pool string)    // Optional. It is called for each new link.
 	StoreSeen  func(link.StoreSeen) // Optional.
 	Revoked    RevokedList          // Optional.
+	// AwaitLog returns once Logs has news for a query, or the context ends. Optional.
+	AwaitLog func(context.Context, link.LogQuery)
 	// Doubt is called under the lock for each container whose end the ledger may have without this node's word: one that had
 	// ended before a link, and one that a broker stops. Optional.
 	Doubt func(container.ID)
@@ -53,8 +55,8 @@ type Options struct {
 
 // Logs reads containers' output. It may be slow, and is called without the lock.
 type Logs interface {
-	// ReadLog returns up to link.MaxLogChunk bytes from offset on. The Agent fills in the chunk's Tag.
-	ReadLog(id container.ID, output container.Output, offset int64) (link.LogChunk, error)
+	// ReadLog returns what there is now. The Agent fills in the chunk's Tag.
+	ReadLog(q link.LogQuery) (link.LogChunk, error)
 }
 
 // Tap sees a link's messages as they leave and reach the node. It must not block, or keep the pointers.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -15,25 +14,20 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// maxLogReads bounds the reads of containers' output that one link has under way.
-const maxLogReads = 8
-
 var (
-	errHungUp  = errors.New("the broker went silent, or answered with an old epoch")
-	errLost    = errors.New("the broker is silent or has lost the ledger, as another broker confirms")
-	errMoved   = errors.New("moved to another broker")
-	errNoLogs  = errors.New("this node keeps no output")
-	errLogBusy = errors.New(link.LogsBusy)
+	errHungUp = errors.New("the broker went silent, or answered with an old epoch")
+	errLost   = errors.New("the broker is silent or has lost the ledger, as another broker confirms")
+	errMoved  = errors.New("moved to another broker")
 )
 
 // session is one connection. Its context's cause is why it ended.
 type session struct {
-	conn     *wire.Conn
-	end      context.CancelCauseFunc
-	logReads atomic.Int32
-	moved    chan dialled
-	broker   string
-	askedAt  mono.Time // When a warning made the agent ask for an Order, until a good one comes. The lock guards it.
+	conn    *wire.Conn
+	end     context.CancelCauseFunc
+	logs    logQueries
+	moved   chan dialled
+	broker  string
+	askedAt mono.Time // When a warning made the agent ask for an Order, until a good one comes. The lock guards it.
 
 	// Only the reading goroutine uses these.
 	moving bool
@@ -138,7 +132,7 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 	case m.InputChunk != nil:
 		a.answerInput(s, m.InputChunk)
 	case m.LogQuery != nil:
-		a.answerLog(s, *m.LogQuery)
+		a.answerLog(ctx, s, *m.LogQuery)
 	}
 	return nil
 }
@@ -193,28 +187,6 @@ func (a *Agent) move(ctx context.Context, s *session, broker string) {
 		}
 		s.moved <- d
 		s.end(errMoved)
-	}
-}
-
-func (a *Agent) answerLog(s *session, q link.LogQuery) {
-	reply := func(chunk link.LogChunk, err error) {
-		if err != nil {
-			chunk = link.LogChunk{Error: err.Error()}
-		}
-		chunk.Tag = q.Tag
-		s.conn.Send(wire.Message{LogChunk: &chunk})
-	}
-	switch {
-	case a.opts.Logs == nil:
-		reply(link.LogChunk{}, errNoLogs)
-	case s.logReads.Load() >= maxLogReads:
-		reply(link.LogChunk{}, errLogBusy)
-	default:
-		s.logReads.Add(1)
-		go func() {
-			defer s.logReads.Add(-1)
-			reply(a.opts.Logs.ReadLog(q.ID, q.Output, q.Offset))
-		}()
 	}
 }
 

@@ -142,7 +142,8 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	}
 	w := newWitness(h, s.StateDir, o.Log)
 	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
-		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.withZone(labels)), Host: o.watched(w), Lock: &w.mu, Logs: h, Inputs: h,
+		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.withZone(labels)), Host: o.watched(w), Lock: &w.mu,
+		Logs: h, AwaitLog: h.AwaitLog, Inputs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
 		Boot: boot, Part: part, Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen, Revoked: revoked, Doubt: h.Doubt, Starting: h.Starting,
 		DeleteCheckpoints: deleteCheckpoints,

@@ -13,6 +13,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/sandbox"
@@ -146,7 +147,7 @@ func TestOutputIsBoundedAndKeepsItsOffsets(t *testing.T) {
 	talker.Labels = map[string]string{container.LogLabel: container.LogTail}
 	r.run("first", talker)
 	r.with(func() { r.h.Forget("first") })
-	chunk, err := r.h.ReadLog("first", container.Output{}, 0)
+	chunk, err := r.h.ReadLog(link.LogQuery{ID: "first"})
 	if err != nil || chunk.Offset == 0 || !strings.HasPrefix(all.String()[chunk.Offset:], string(chunk.Data)) {
 		t.Errorf("once it is forgotten, a read from 0 gives %d bytes from %d, and %v", len(chunk.Data), chunk.Offset, err)
 	}
@@ -155,7 +156,7 @@ func TestOutputIsBoundedAndKeepsItsOffsets(t *testing.T) {
 		t.Errorf("kept %d bytes from %d, of %d", len(text), start, all.Len())
 	}
 	linuxtest.Eventually(t, "the older log is dropped", func() bool {
-		_, err := r.h.ReadLog("first", container.Output{}, 0)
+		_, err := r.h.ReadLog(link.LogQuery{ID: "first"})
 		return err != nil
 	})
 }

@@ -44,15 +44,17 @@ func (d *diskLimit) hurry(now mono.Time) {
 	}
 }
 
-// keep puts the limit on or off.
-func (d *diskLimit) keep(services []Found) {
+// keep puts the limit on or off, and returns it.
+func (d *diskLimit) keep(services []Found) grant.Bytes {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	err := d.scope.batch().LimitIO(d.choose(mono.Now(), services))
+	limit := d.choose(mono.Now(), services)
+	err := d.scope.batch().LimitIO(limit)
 	if err != nil && !d.failing && d.rate > 0 {
 		d.log.Warn("batch's disk IO can't be limited", "cause", err)
 	}
 	d.failing = err != nil
+	return limit
 }
 
 // choose returns the limit. A service whose waits can't be read is taken to use a disk.

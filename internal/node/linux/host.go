@@ -22,7 +22,6 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/base/tick"
-	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/control"
 	"sublet.example/sublet/internal/node/driver/exec"
 	"sublet.example/sublet/internal/node/driver/kubelet"
@@ -115,7 +114,7 @@ func Open(cfg Config) (_ *Host, err error) {
 	h.background.Go(func() {
 		tick.Every(ctx, diskEvery, func() {
 			found, _ := h.finder.findings() // Old ones will do.
-			h.disk.keep(found.Services)
+			h.driver.LimitOutput(h.disk.keep(found.Services))
 		})
 	})
 	h.background.Go(func() { h.keeper.run(ctx) })
@@ -259,11 +258,6 @@ func (h *Host) Forget(id container.ID) { h.control.Forget(id) }
 
 // Doubt is [exec.Driver.Doubt].
 func (h *Host) Doubt(id container.ID) { h.driver.Doubt(id) }
-
-// ReadLog returns a piece of a container's output. Any goroutine may call it.
-func (h *Host) ReadLog(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
-	return h.driver.ReadLog(id, output, offset)
-}
 
 // WhySmall says why some of a container's memory can't be made huge, or is empty.
 func (h *Host) WhySmall(id container.ID) string { return h.table.WhySmall(id) }

@@ -14,6 +14,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
@@ -189,7 +190,7 @@ func TestBatchIsHeldToItsCacheAndStillGrowsToItsRequest(t *testing.T) {
 			r.stepLocked()
 			n.Signal(fmt.Sprint(i))
 			linuxtest.Eventually(t, "it has grown or ended", func() bool {
-				chunk, _ := r.h.ReadLog("a", container.Output{}, 0)
+				chunk, _ := r.h.ReadLog(link.LogQuery{ID: "a"})
 				return chunk.Done || strings.Contains(string(chunk.Data), fmt.Sprint("stride ", i))
 			})
 		})

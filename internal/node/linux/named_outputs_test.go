@@ -13,6 +13,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
@@ -79,7 +80,7 @@ func TestATaskThatExitsWithZeroAndLacksAnOutputFailsByNameAndKeepsTheRest(t *tes
 						t.Errorf("%+v of %s is %q", part, id, got)
 					}
 					if stored { // It was there before the end was shown.
-						if chunk, err := shared.ReadOutput(t.Context(), id, part, 0); err != nil || string(chunk.Data) != want {
+						if chunk, err := shared.ReadOutput(t.Context(), link.LogQuery{ID: id, Output: part}); err != nil || string(chunk.Data) != want {
 							t.Errorf("the store has %q for %+v of %s, %v", chunk.Data, part, id, err)
 						}
 					}
@@ -103,7 +104,7 @@ func TestATaskWhoseOutputCantBeKeptFailsByName(t *testing.T) {
 			t.Errorf("%s ended as %+v", id, end)
 		}
 		linuxtest.Eventually(t, "its file is refused", func() bool {
-			chunk, err := r.h.ReadLog(id, container.Output{File: "out"}, 0)
+			chunk, err := r.h.ReadLog(link.LogQuery{ID: id, Output: container.Output{File: "out"}})
 			if len(chunk.Data) > 0 {
 				t.Fatalf("the output of %s is %q", id, chunk.Data)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
@@ -19,7 +20,7 @@ func TestAContainerThatOutgrowsBatchsCacheBetweenTwoStepsFinishesOnV1(t *testing
 	r.with(func() { // No step comes until it has ended.
 		n.Signal("grow")
 		linuxtest.Eventually(t, "it has ended", func() bool {
-			chunk, _ := r.h.ReadLog("a", container.Output{}, 1<<60)
+			chunk, _ := r.h.ReadLog(link.LogQuery{ID: "a", Offset: 1 << 60})
 			return chunk.Done
 		})
 	})

@@ -23,7 +23,7 @@ import (
 func (r *rig) readBack(id container.ID, output container.Output) string {
 	r.t.Helper()
 	r.output(id)
-	chunk, err := r.h.ReadLog(id, output, 0)
+	chunk, err := r.h.ReadLog(link.LogQuery{ID: id, Output: output})
 	if err != nil {
 		return err.Error()
 	}
@@ -102,7 +102,7 @@ func TestNoTaskSucceedsBeforeItsOutputIsStoredAndNoReclaimWaitsForThat(t *testin
 	}
 	close(shared.gate)
 	r.expectEnd("patient", container.Exited, 0)
-	if chunk, err := shared.ReadOutput(t.Context(), "patient", container.Output{File: "result"}, 0); string(chunk.Data) != "42\n" {
+	if chunk, err := shared.ReadOutput(t.Context(), link.LogQuery{ID: "patient", Output: container.Output{File: "result"}}); string(chunk.Data) != "42\n" {
 		t.Errorf("the store has %+v, %v", chunk, err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/kube/clusterdns"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
@@ -63,7 +64,7 @@ func TestAContainersMessageIsStoredWithItsLog(t *testing.T) {
 	r := open(t, n)
 	r.start("a", s)
 	r.expectEnd("a", container.Exited, 0)
-	if chunk, err := shared.ReadOutput(t.Context(), "a", container.Output{File: container.MessagePath}, 0); string(chunk.Data) != "done" {
+	if chunk, err := shared.ReadOutput(t.Context(), link.LogQuery{ID: "a", Output: container.Output{File: container.MessagePath}}); string(chunk.Data) != "done" {
 		t.Errorf("the store has %q (%v)", chunk.Data, err)
 	}
 }

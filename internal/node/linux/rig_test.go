@@ -13,6 +13,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
@@ -188,7 +189,7 @@ func (r *rig) load(id container.ID, memory grant.Bytes, steps ...string) {
 func (r *rig) hear(id container.ID, text string) {
 	r.t.Helper()
 	linuxtest.Patiently(r.t, string(id)+" says "+text, func() bool {
-		chunk, _ := r.h.ReadLog(id, container.Output{}, 0)
+		chunk, _ := r.h.ReadLog(link.LogQuery{ID: id})
 		heard := strings.Contains(string(chunk.Data), text)
 		if chunk.Done && !heard {
 			r.t.Fatalf("%s ended as %+v, having said %q", id, r.end(id), chunk.Data)
@@ -235,11 +236,11 @@ func (r *rig) output(id container.ID) (start int64, text string) {
 	r.t.Helper()
 	r.end(id)
 	linuxtest.Eventually(r.t, "the log is finished", func() bool {
-		chunk, _ := r.h.ReadLog(id, container.Output{}, 1<<60)
+		chunk, _ := r.h.ReadLog(link.LogQuery{ID: id, Offset: 1 << 60})
 		return chunk.Done
 	})
 	for offset := int64(0); ; {
-		chunk, err := r.h.ReadLog(id, container.Output{}, offset)
+		chunk, err := r.h.ReadLog(link.LogQuery{ID: id, Offset: offset})
 		if err != nil {
 			r.t.Fatal(err)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
@@ -33,7 +34,7 @@ func TestAStreamIsKeptWholeUpToItsLimitAndFailsByNamePastIt(t *testing.T) {
 			t.Errorf("%s ended as %+v", id, end)
 		}
 		linuxtest.Eventually(t, "a read past the part that is kept fails", func() bool {
-			chunk, err := r.h.ReadLog(id, container.Output{}, int64(limit))
+			chunk, err := r.h.ReadLog(link.LogQuery{ID: id, Offset: int64(limit)})
 			if chunk.Done {
 				t.Fatalf("a part of the output of %s passes for all of it", id)
 			}

@@ -10,13 +10,13 @@ package output
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -40,11 +40,12 @@ type Logs struct {
 	dir     string
 	tail    int64 // The most that is kept of a stream, if only its tail is.
 	keep    int64
-	epoll   int // Not Go's poller, which would wake at each of a container's writes.
-	closing int // An eventfd in epoll.
+	epoll   int          // Not Go's poller, which would wake at each of a container's writes.
+	closing int          // An eventfd in epoll.
+	rate    atomic.Int64 // See LimitRate.
 
 	mu        sync.Mutex
-	open      map[container.ID]bool
+	open      map[container.ID]*Log
 	byPipe    map[int32]*stream
 	retired   []retiredLog // Oldest first.
 	keptBytes int64
@@ -60,7 +61,7 @@ type retiredLog struct {
 func OpenLogs(dir string, size, keep grant.Bytes) (*Logs, error) {
 	s := &Logs{
 		dir: filepath.Join(dir, "v1"), tail: int64(size), keep: int64(keep),
-		open: map[container.ID]bool{}, byPipe: map[int32]*stream{},
+		open: map[container.ID]*Log{}, byPipe: map[int32]*stream{},
 	}
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
@@ -142,7 +143,12 @@ func (s *Logs) Retire(id container.ID, owedFor time.Duration) {
 	s.mu.Lock()
 	s.retired, s.keptBytes = append(s.retired, retiredLog{id, size, time.Now().Add(owedFor)}), s.keptBytes+size
 	var dropped []retiredLog
-	for len(s.retired) > maxLogsKept || len(s.retired) > 1 && s.keptBytes > s.keep && !time.Now().Before(s.retired[0].owedUntil) {
+	if len(s.retired) > maxLogsKept { // A scheduler copies short logs ahead of long ones, so those must not push these out.
+		i := max(0, slices.IndexFunc(s.retired[:maxLogsKept/2], func(l retiredLog) bool { return l.size < link.UsualLogChunk || !time.Now().Before(l.owedUntil) }))
+		dropped, s.keptBytes = append(dropped, s.retired[i]), s.keptBytes-s.retired[i].size
+		s.retired = slices.Delete(s.retired, i, i+1)
+	}
+	for len(s.retired) > 1 && s.keptBytes > s.keep && !time.Now().Before(s.retired[0].owedUntil) {
 		dropped, s.keptBytes, s.retired = append(dropped, s.retired[0]), s.keptBytes-s.retired[0].size, s.retired[1:]
 	}
 	s.mu.Unlock()
@@ -199,92 +205,5 @@ func (s *Logs) AnyOpen() bool {
 func (s *Logs) isOpen(id container.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.open[id]
-}
-
-// Read returns a piece of a container's output, from offset or from the oldest byte that is kept. The id must be a plain file name.
-func (s *Logs) Read(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
-	chunk, err := s.readChunk(id, output, offset)
-	if err == nil {
-		chunk.Pool = s.poolOf(id)
-	}
-	return chunk, err
-}
-
-func (s *Logs) readChunk(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
-	open := s.isOpen(id) // Asked first: a log that was finished before the read has nothing after it.
-	chunk, err := link.LogChunk{Offset: max(0, offset)}, error(nil)
-	switch {
-	case output.File == "":
-		chunk, err = readStream(s.streamDir(id, output.Stderr), chunk.Offset)
-		if open {
-			chunk.Written = written(s.streamDir(id, output.Stderr))
-		}
-	case !open:
-		chunk.Data, err = readAt(s.filePath(id, output.File), chunk.Offset)
-		chunk.Done = len(chunk.Data) < link.MaxLogChunk
-	}
-	chunk.Done = chunk.Done && !open
-	if !open && (chunk.Done || err != nil) { // Asked last, as it may be dropped during the read.
-		if lost := s.CheckWhole(id); lost != nil {
-			chunk.Done = false
-			if len(chunk.Data) > 0 { // The next read fails.
-				return chunk, nil
-			}
-			return chunk, lost
-		}
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return chunk, errors.New(container.NotWritten)
-	}
-	return chunk, err
-}
-
-// readStream sets Done if there is nothing more for now.
-func readStream(dir string, offset int64) (link.LogChunk, error) {
-	chunk := link.LogChunk{Offset: offset}
-	starts, err := segments(dir)
-	if err != nil {
-		return chunk, err
-	}
-	more := false
-	for i, start := range starts {
-		if i+1 < len(starts) && starts[i+1] <= chunk.Offset {
-			continue
-		}
-		chunk.Offset = max(chunk.Offset, start)
-		if chunk.Data, err = readAt(segmentPath(dir, start), chunk.Offset-start); errors.Is(err, fs.ErrNotExist) {
-			continue // It has just been dropped.
-		} else if err != nil {
-			return chunk, err
-		}
-		if more = len(chunk.Data) == link.MaxLogChunk || i+1 < len(starts); len(chunk.Data) > 0 {
-			break
-		}
-	}
-	chunk.Done = !more
-	return chunk, nil
-}
-
-// written returns the length of a stream, or zero if that can't be had just now.
-func written(dir string) int64 {
-	starts, err := segments(dir)
-	if err != nil || len(starts) == 0 {
-		return 0
-	}
-	last := starts[len(starts)-1]
-	info, err := os.Stat(segmentPath(dir, last))
-	if err != nil {
-		return 0
-	}
-	return last + info.Size()
-}
-
-func readAt(path string, offset int64) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	return io.ReadAll(io.NewSectionReader(f, offset, link.MaxLogChunk))
+	return s.open[id] != nil
 }

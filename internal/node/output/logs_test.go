@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/fifo"
 )
 
@@ -27,7 +28,7 @@ func TestNamedFilesOutlastNewerOutputUntilTheyCanBeCopied(t *testing.T) {
 			}
 			s.Retire(id, owedFor)
 		}
-		if _, err := s.Read("older", container.Output{File: "f"}, 0); (err == nil) != stays {
+		if _, err := s.Read(link.LogQuery{ID: "older", Output: container.Output{File: "f"}}); (err == nil) != stays {
 			t.Errorf("owed for %v: %v", owedFor, err)
 		}
 	}
@@ -45,7 +46,7 @@ func TestALogThatIsBeingRemovedNeverReadsAsEmpty(t *testing.T) {
 		_ = os.WriteFile(segmentPath(s.folder("c"), 0), []byte("text"), 0o600)
 		var removing sync.WaitGroup
 		removing.Go(func() { s.Remove("c") })
-		for chunk, err := s.Read("c", container.Output{}, 0); err == nil; chunk, err = s.Read("c", container.Output{}, 0) {
+		for chunk, err := s.Read(link.LogQuery{ID: "c"}); err == nil; chunk, err = s.Read(link.LogQuery{ID: "c"}) {
 			if string(chunk.Data) != "text" {
 				t.Errorf("it read as %+v", chunk)
 				break
@@ -63,9 +64,9 @@ func TestOnlyAnOpenStreamSaysHowMuchItHasHad(t *testing.T) {
 	// A reader that stopped there once it is closed would not meet the error at a gap.
 	for open, want := range map[bool]int64{true: 100_100, false: 0} {
 		if clear(s.open); open {
-			s.open["c"] = true
+			s.open["c"] = new(Log)
 		}
-		if chunk, err := s.Read("c", container.Output{}, 0); err != nil || chunk.Written != want {
+		if chunk, err := s.Read(link.LogQuery{ID: "c"}); err != nil || chunk.Written != want {
 			t.Errorf("open %t: %d, %v", open, chunk.Written, err)
 		}
 	}
@@ -89,7 +90,7 @@ func TestAShortDiskCostsOnlyTheLongLogsThatAreNotOwed(t *testing.T) {
 }
 
 func idleLogs(dir string) *Logs {
-	return &Logs{dir: dir, epoll: -1, open: map[container.ID]bool{}, byPipe: map[int32]*stream{}}
+	return &Logs{dir: dir, epoll: -1, open: map[container.ID]*Log{}, byPipe: map[int32]*stream{}}
 }
 
 // newLog attaches a log in dir to the FIFO in run, as each agent does. Nothing copies unless the test does.
@@ -131,7 +132,7 @@ func TestAnAgentThatDiesInTheMiddleOfACopyLosesAndRepeatsNothing(t *testing.T) {
 
 		s, log := newLog(t, run, t.TempDir())
 		err := cmp.Or(s.makeFolder("c"), os.WriteFile(segmentPath(s.folder("c"), 0), []byte(written), 0o600), log.drain())
-		if chunk, _ := s.Read("c", container.Output{}, 0); string(chunk.Data) != "text" || err != nil {
+		if chunk, _ := s.Read(link.LogQuery{ID: "c"}); string(chunk.Data) != "text" || err != nil {
 			t.Errorf("with %q on the disk, the log is %q, %v", written, chunk.Data, err)
 		}
 		reader, _ := fifo.Open(segment)

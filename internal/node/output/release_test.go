@@ -8,12 +8,13 @@ import (
 	"testing"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/link"
 )
 
 func TestALogOfTheFirstReleaseOpensWhole(t *testing.T) {
 	logs := &Logs{dir: "testdata/logs/v1"}
-	first, _ := logs.Read("q-7", container.Output{}, 0)
-	last, err := logs.Read("q-7", container.Output{}, first.Offset+int64(len(first.Data)))
+	first, _ := logs.Read(link.LogQuery{ID: "q-7"})
+	last, err := logs.Read(link.LogQuery{ID: "q-7", Offset: first.Offset + int64(len(first.Data))})
 	if first.Offset != 7 || string(first.Data)+string(last.Data) != "second third" || first.Done || !last.Done || err != nil {
 		t.Errorf("got %+v, then %+v, %v", first, last, err)
 	}
@@ -25,7 +26,7 @@ func TestALogOfTheSecondReleaseOpensWhole(t *testing.T) {
 		t.Fatal(err)
 	}
 	logs := &Logs{dir: saved.path("logs")}
-	if chunk, err := logs.Read("q-7", container.Output{Stderr: true}, 0); string(chunk.Data) != "e\n" || !chunk.Done || err != nil {
+	if chunk, err := logs.Read(link.LogQuery{ID: "q-7", Output: container.Output{Stderr: true}}); string(chunk.Data) != "e\n" || !chunk.Done || err != nil {
 		t.Errorf("got %+v, %v", chunk, err)
 	}
 	transit, reached, err := openTransit(saved.path(StdoutFIFO + transitExt))

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/internal/node/scratch"
 )
@@ -93,7 +94,7 @@ func TestANamedFileThatIsMissingOrNoFileIsADefectAndTheRestAreKept(t *testing.T)
 			t.Errorf("%v: the seal gave %+v, %v", c.named, defect, err)
 		}
 		for part, want := range map[container.Output]string{{}: "text", {File: "z"}: "kept"} {
-			if chunk, err := s.Read("c", part, 0); string(chunk.Data) != want || !chunk.Done || err != nil {
+			if chunk, err := s.Read(link.LogQuery{ID: "c", Output: part}); string(chunk.Data) != want || !chunk.Done || err != nil {
 				t.Errorf("%v: %+v reads as %+v, %v", c.named, part, chunk, err)
 			}
 		}

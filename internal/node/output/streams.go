@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,11 +23,16 @@ import (
 // An agent copies each of a container's streams from its FIFO into its log.
 
 const (
-	// The agent copies output outside batch's throttle, so it takes at most copyAtOnce pipes' worth in each
-	// copyEvery. A container that writes faster waits, and loses nothing.
-	copyEvery  = 10 * time.Millisecond
-	copyAtOnce = 4
-	pipeSize   = 64 << 10
+	// The agent copies output outside batch's throttle, so it takes no more than mostPerSecond of all containers together.
+	// One that writes faster waits, and loses nothing.
+	mostPerSecond = 512 * grant.MiB
+	copyAtOnce    = 4
+	// Lines gather for calmPause, which saves a wake-up for each. Once busyAt bytes come at once, the pause is busyPause.
+	calmPause, busyPause, busyAt = 10 * time.Millisecond, time.Millisecond, 16 << 10
+	// A pipe that is found full is widened. Its pages count as its container's memory, so no other is.
+	usualPipe, widePipe = 64 << 10, 512 << 10
+	// writeBackEvery is how much is written before the kernel is told to write it back, so that the sync at the end has little to do.
+	writeBackEvery = 8 << 20
 )
 
 // Log is the log of a container that has not ended.
@@ -43,6 +49,12 @@ type stream struct {
 	id    container.ID
 	dir   string
 
+	// The lock of the Logs guards these, since mu is held while the disk hangs.
+	announced int64
+	news      chan struct{} // Closed when that changes, or the log is finished. Nil unless a reader waits.
+
+	writingBack atomic.Bool
+
 	mu         sync.Mutex
 	kill       func(container.End)
 	segment    int64    // The most that one holds.
@@ -52,6 +64,7 @@ type stream struct {
 	start, end int64    // Of the last segment.
 	transit    transit
 	resumed    bool
+	widened    bool
 	lost       error // Why some output could not be written.
 }
 
@@ -62,13 +75,18 @@ func (s *Logs) poll(fd int) error {
 // Close ends the copying. No log may be open.
 func (s *Logs) Close() { _, _ = unix.Write(s.closing, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }
 
+// LimitRate lowers how fast output is copied to the disk. Zero lifts the limit.
+func (s *Logs) LimitRate(perSecond grant.Bytes) { s.rate.Store(int64(min(perSecond, mostPerSecond))) }
+
 func (s *Logs) copyAll() {
 	defer unix.Close(s.epoll)
 	defer unix.Close(s.closing)
 	var events [copyAtOnce]unix.EpollEvent
-	buf := make([]byte, pipeSize)
-	for ; ; time.Sleep(copyEvery) {
+	buf := make([]byte, widePipe)
+	for {
 		n, _ := unix.EpollWait(s.epoll, events[:], -1) // Only a signal can fail it.
+		rate, moved, began := cmp.Or(s.rate.Load(), int64(mostPerSecond)), 0, time.Now()
+		most := min(widePipe, max(busyAt, rate/int64(time.Second/calmPause))) // Under a low rate, one stream must not hold up the rest for long.
 		for _, e := range events[:max(0, n)] {
 			if int(e.Fd) == s.closing {
 				return
@@ -77,9 +95,14 @@ func (s *Logs) copyAll() {
 			l := s.byPipe[e.Fd]
 			s.mu.Unlock()
 			if l != nil {
-				l.copy(buf)
+				moved += l.copy(buf[:most])
 			}
 		}
+		pause := calmPause
+		if moved >= busyAt {
+			pause = busyPause
+		}
+		time.Sleep(max(pause, time.Duration(int64(moved)*int64(time.Second)/rate)) - time.Since(began))
 	}
 }
 
@@ -87,12 +110,12 @@ func (s *Logs) copyAll() {
 func (s *Logs) Begin(id container.ID) *Log {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.open[id] = true
-	return &Log{
+	s.open[id] = &Log{
 		logs: s, id: id,
 		stdout: stream{store: s, id: id, dir: s.streamDir(id, false), pipe: -1},
 		stderr: stream{store: s, id: id, dir: s.streamDir(id, true), pipe: -1},
 	}
+	return s.open[id]
 }
 
 // Kind is how much of a container's streams is kept. Its values are stored.
@@ -124,6 +147,7 @@ func (l *stream) attach(pipes Pipes, name string, kind Kind, limit int64, kill f
 		l.segment = (s.tail + 1) / 2
 	}
 	l.transit, l.end, l.lost = openTransit(path + transitExt)
+	l.announce(l.end)
 	if l.lost == nil && l.transit.isNew() {
 		l.lost = l.transit.clear(0) // So that a loss can be noted once the run folder is full.
 	}
@@ -145,12 +169,12 @@ func (l *stream) attach(pipes Pipes, name string, kind Kind, limit int64, kill f
 	return cmp.Or(l.lost, s.poll(pipe))
 }
 
-// copy moves one buffer of output to the disk, and reports whether there was any, and room for it.
-func (l *stream) copy(buf []byte) bool {
+// copy moves one buffer of output to the disk, and returns its length. That is zero once any output is lost.
+func (l *stream) copy(buf []byte) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pipe < 0 {
-		return false
+		return 0
 	}
 	if !l.resumed {
 		l.resumed = true
@@ -163,7 +187,14 @@ func (l *stream) copy(buf []byte) bool {
 		}
 		l.commitLocked(err)
 	}
-	return len(data) > 0 && l.lost == nil
+	if l.lost != nil {
+		return 0
+	}
+	if len(data) > usualPipe/2 && !l.widened {
+		l.widened = true
+		_, _ = unix.FcntlInt(uintptr(l.pipe), unix.F_SETPIPE_SZ, widePipe) // A narrow one is only slower.
+	}
+	return len(data)
 }
 
 // resumeLocked finishes the copy that an earlier agent died in.
@@ -187,13 +218,26 @@ func (l *stream) writeLocked(data []byte) error {
 		if err != nil {
 			return err
 		}
+		if l.end/writeBackEvery != (l.end-int64(wrote))/writeBackEvery && !l.writingBack.Swap(true) {
+			go l.writeBack(l.file.Name())
+		}
 	}
 	return nil
+}
+
+// writeBack starts the writing of a segment's dirty pages. It waits for none, so it leaves any error for the sync at the end.
+func (l *stream) writeBack(path string) {
+	defer l.writingBack.Store(false)
+	if f, err := os.Open(path); err == nil {
+		defer f.Close()
+		_ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+	}
 }
 
 // commitLocked notes the outcome of a write. A container that has lost output can't succeed, so it need not go on.
 func (l *stream) commitLocked(err error) {
 	end := l.end
+	l.announce(end)
 	if err != nil || l.lost != nil {
 		end = math.MaxInt64 // No log reaches it, so the next agent knows of the loss too.
 	}
@@ -280,7 +324,7 @@ func (c *Log) drain() error {
 func (l *stream) drain() error {
 	s := l.store
 	var buf [8 << 10]byte
-	for l.copy(buf[:]) { // A pipe's size does not bound this: one that was spliced to holds many pages in each slot.
+	for l.copy(buf[:]) > 0 { // A pipe's size does not bound this: one that was spliced to holds many pages in each slot.
 	}
 	l.mu.Lock()
 	pipe, lost := l.pipe, l.lost
@@ -304,4 +348,6 @@ func (c *Log) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.open, c.id)
+	c.stdout.wakeReaders()
+	c.stderr.wakeReaders()
 }

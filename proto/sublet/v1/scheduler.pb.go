@@ -1756,7 +1756,12 @@ type ReadLogsRequest struct {
 	// Reads one of the spec's outputs. Nothing comes before the end; then a file that was not written is NOT_FOUND.
 	File string `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
 	// The node that ran it, if the caller knows. That is asked if the ledger has forgotten the container, and no store has it.
-	Node          string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	// The most bytes to return. Zero means 1 MiB, which is also the most. A reply may have fewer, and one from 0.3.0 more.
+	Limit int32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If there is nothing at offset yet, the reply waits up to 1 s for that or for the end. It has at most 64 KiB.
+	// A busy broker answers at once, as does 0.3.0.
+	Wait          bool `protobuf:"varint,7,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1826,6 +1831,20 @@ func (x *ReadLogsRequest) GetNode() string {
 	return ""
 }
 
+func (x *ReadLogsRequest) GetLimit() int32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ReadLogsRequest) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
 type ReadLogsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless the request says otherwise: standard output and standard error, as they were written.
@@ -1838,7 +1857,9 @@ type ReadLogsResponse struct {
 	// While a stream may still grow: how many bytes it has had so far. A reader that does not follow can stop there. Zero if unknown.
 	Written int64 `protobuf:"varint,5,opt,name=written,proto3" json:"written,omitempty"`
 	// The container's pool, if a node gave the output and has noted that.
-	Pool          string `protobuf:"bytes,6,opt,name=pool,proto3" json:"pool,omitempty"`
+	Pool string `protobuf:"bytes,6,opt,name=pool,proto3" json:"pool,omitempty"`
+	// The offset at which the output ends at present, or zero if unknown. What lies before it can be read in parallel.
+	Size          int64 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1913,6 +1934,13 @@ func (x *ReadLogsResponse) GetPool() string {
 		return x.Pool
 	}
 	return ""
+}
+
+func (x *ReadLogsResponse) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 var File_sublet_v1_scheduler_proto protoreflect.FileDescriptor
@@ -2037,13 +2065,15 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x18DeleteCheckpointsRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\"5\n" +
 	"\x19DeleteCheckpointsResponse\x12\x18\n" +
-	"\apending\x18\x01 \x03(\tR\apending\"y\n" +
+	"\apending\x18\x01 \x03(\tR\apending\"\xa3\x01\n" +
 	"\x0fReadLogsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06stderr\x18\x03 \x01(\bR\x06stderr\x12\x12\n" +
 	"\x04file\x18\x04 \x01(\tR\x04file\x12\x12\n" +
-	"\x04node\x18\x05 \x01(\tR\x04node\"\xa1\x01\n" +
+	"\x04node\x18\x05 \x01(\tR\x04node\x12\x14\n" +
+	"\x05limit\x18\x06 \x01(\x05R\x05limit\x12\x12\n" +
+	"\x04wait\x18\a \x01(\bR\x04wait\"\xb5\x01\n" +
 	"\x10ReadLogsResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x1f\n" +
@@ -2051,7 +2081,8 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"nextOffset\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12\x18\n" +
 	"\awritten\x18\x05 \x01(\x03R\awritten\x12\x12\n" +
-	"\x04pool\x18\x06 \x01(\tR\x04pool*\xaa\x01\n" +
+	"\x04pool\x18\x06 \x01(\tR\x04pool\x12\x12\n" +
+	"\x04size\x18\a \x01(\x03R\x04size*\xaa\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OUTCOME_ACKNOWLEDGED\x10\x01\x12\x13\n" +

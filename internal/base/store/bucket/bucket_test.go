@@ -102,7 +102,7 @@ func TestS3KeepsOutputAndCheckpoints(t *testing.T) {
 	survivesLateRequests(t, location)
 	repeatsNoSharedDelete(t, location)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
-	if _, err := open(t, location).ReadOutput(t.Context(), "a", container.Output{}, 0); err == nil || errors.Is(err, store.ErrNotStored) {
+	if _, err := open(t, location).ReadOutput(t.Context(), link.LogQuery{ID: "a"}); err == nil || errors.Is(err, store.ErrNotStored) {
 		t.Errorf("with the wrong key, a read gives %v", err)
 	}
 }
@@ -126,7 +126,7 @@ func noise(size int) []byte {
 
 func readAll(t *testing.T, s *store.Store, output container.Output) (start int64, all []byte, err error) {
 	for offset := int64(0); ; {
-		chunk, err := s.ReadOutput(t.Context(), "a", output, offset)
+		chunk, err := s.ReadOutput(t.Context(), link.LogQuery{ID: "a", Output: output, Offset: offset, Limit: link.MaxLogChunk})
 		if all, offset = append(all, chunk.Data...), chunk.Offset+int64(len(chunk.Data)); err != nil || chunk.Done {
 			return offset - int64(len(all)), all, err
 		}

@@ -426,7 +426,7 @@ func TestEveryKindOfRequestOutlastsThrottlingUnlessItsCallerHasADeadline(t *test
 		must(t, s.DeleteCheckpoint(t.Context(), "task"))
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		if _, err := s.ReadOutput(ctx, "a", container.Output{}, 0); err == nil || ctx.Err() != nil {
+		if _, err := s.ReadOutput(ctx, link.LogQuery{ID: "a"}); err == nil || ctx.Err() != nil {
 			t.Errorf("a broker's read gave %v, with no time left to ask the node: %v", err, ctx.Err())
 		}
 	})

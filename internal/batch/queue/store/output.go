@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,8 +20,8 @@ import (
 const (
 	// PieceSize is that of each piece of a part of some output, but for the last. It is stored: a read finds its piece by it.
 	PieceSize = 64 << 10
-	// piecesPerRead bounds a reply.
-	piecesPerRead = 16
+	// maxRead bounds a reply.
+	maxRead = 16 * PieceSize
 )
 
 func pieceKey(task queue.TaskID, part, number uint32) []byte {
@@ -96,7 +97,7 @@ func (w *write) dropOutput(first, tasks uint64) {
 func (s *Store) ReadOutput(task queue.TaskID, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
 	kept := new(pb.KeptOutput)
 	_, err := read(s.db, outputTable.of(task), func(data []byte) error { return proto.Unmarshal(data, kept) })
-	if err != nil || kept.GetContainer() != r.GetId() || r.GetOffset() < 0 {
+	if err != nil || kept.GetContainer() != r.GetId() || r.GetOffset() < 0 || r.GetLimit() < 0 {
 		return nil, err
 	}
 	index := slices.IndexFunc(kept.GetParts(), func(p *pb.OutputPart) bool { return p.GetStderr() == r.GetStderr() && p.GetFile() == r.GetFile() })
@@ -105,12 +106,14 @@ func (s *Store) ReadOutput(task queue.TaskID, r *v1.ReadLogsRequest) (*v1.ReadLo
 	}
 	part := kept.GetParts()[index]
 	from := max(0, r.GetOffset()-part.GetStart())
-	reply, at := &v1.ReadLogsResponse{Offset: part.GetStart() + from}, from
-	for n := 0; n < piecesPerRead && at < part.GetSize(); n++ {
+	reply, at := &v1.ReadLogsResponse{Offset: part.GetStart() + from, Size: part.GetStart() + part.GetSize()}, from
+	end := from + max(0, min(part.GetSize()-from, int64(min(cmp.Or(r.GetLimit(), maxRead), maxRead))))
+	reply.Data = make([]byte, 0, end-from)
+	for at < end {
 		want := min(PieceSize, part.GetSize()-at/PieceSize*PieceSize)
 		_, err := read(s.db, pieceKey(task, uint32(index), uint32(at/PieceSize)), func(data []byte) error {
 			if int64(len(data)) == want {
-				reply.Data = append(reply.Data, data[at%PieceSize:]...)
+				reply.Data = append(reply.Data, data[at%PieceSize:min(want, at%PieceSize+end-at)]...)
 			}
 			return nil
 		})

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/lab/bench/harm"
 	"sublet.example/sublet/internal/lab/judge/history"
@@ -186,13 +185,13 @@ func (f *Fleet) secure(ctx context.Context, raw net.Conn, credentials *pki.Crede
 }
 
 // ReadLog implements agent.Logs. A simulated container prints nothing.
-func (n *node) ReadLog(id container.ID, _ container.Output, offset int64) (link.LogChunk, error) {
+func (n *node) ReadLog(q link.LogQuery) (link.LogChunk, error) {
 	n.live.Lock()
 	defer n.live.Unlock()
-	runs := slices.ContainsFunc(n.machine.Containers(), func(c host.Container) bool { return c.ID == id && c.Phase != host.Gone })
-	chunk := link.LogChunk{Offset: offset, Done: !runs}
-	if n.fleet.opts.TakesPods && offset == 0 {
-		chunk.Data = []byte("the output of " + id + "\n")
+	runs := slices.ContainsFunc(n.machine.Containers(), func(c host.Container) bool { return c.ID == q.ID && c.Phase != host.Gone })
+	chunk := link.LogChunk{Offset: q.Offset, Done: !runs}
+	if n.fleet.opts.TakesPods && q.Offset == 0 {
+		chunk.Data = []byte("the output of " + q.ID + "\n")
 	}
 	return chunk, nil
 }

@@ -266,13 +266,19 @@ func (d *Driver) hasUser(uid int) bool {
 	return false
 }
 
-// ReadLog returns a piece of a container's output, from offset or from the oldest byte that is kept. Any goroutine may call it.
-func (d *Driver) ReadLog(id container.ID, part container.Output, offset int64) (link.LogChunk, error) {
-	if err := rundir.CheckID(id); err != nil {
+// ReadLog is [output.Logs.Read]. Any goroutine may call it.
+func (d *Driver) ReadLog(q link.LogQuery) (link.LogChunk, error) {
+	if err := rundir.CheckID(q.ID); err != nil {
 		return link.LogChunk{}, err
 	}
-	return d.logs.Read(id, part, offset)
+	return d.logs.Read(q)
 }
+
+// AwaitLog is [output.Logs.Await]. Any goroutine may call it.
+func (d *Driver) AwaitLog(ctx context.Context, q link.LogQuery) { d.logs.Await(ctx, q) }
+
+// LimitOutput is [output.Logs.LimitRate]. Any goroutine may call it.
+func (d *Driver) LimitOutput(perSecond grant.Bytes) { d.logs.LimitRate(perSecond) }
 
 // closeWithin is how long Close waits for the starts under way, and then for the store if any container runs on.
 const closeWithin = 5 * time.Second

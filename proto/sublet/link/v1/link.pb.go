@@ -1705,6 +1705,8 @@ type LogQuery struct {
 	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Stderr        bool                   `protobuf:"varint,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
 	File          string                 `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
+	Limit         int32                  `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Wait          bool                   `protobuf:"varint,7,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1774,6 +1776,20 @@ func (x *LogQuery) GetFile() string {
 	return ""
 }
 
+func (x *LogQuery) GetLimit() int32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *LogQuery) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
 type LogChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -1783,6 +1799,7 @@ type LogChunk struct {
 	Error         string                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	Written       int64                  `protobuf:"varint,6,opt,name=written,proto3" json:"written,omitempty"`
 	Pool          string                 `protobuf:"bytes,7,opt,name=pool,proto3" json:"pool,omitempty"`
+	Size          int64                  `protobuf:"varint,8,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1864,6 +1881,13 @@ func (x *LogChunk) GetPool() string {
 		return x.Pool
 	}
 	return ""
+}
+
+func (x *LogChunk) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 type InputChunk struct {
@@ -2172,13 +2196,15 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x05Start\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\aversion\x18\x02 \x01(\v2\x17.sublet.link.v1.VersionR\aversion\x12#\n" +
-	"\x04spec\x18\x03 \x01(\v2\x0f.sublet.v1.SpecR\x04spec\"p\n" +
+	"\x04spec\x18\x03 \x01(\v2\x0f.sublet.v1.SpecR\x04spec\"\x9a\x01\n" +
 	"\bLogQuery\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06stderr\x18\x04 \x01(\bR\x06stderr\x12\x12\n" +
-	"\x04file\x18\x05 \x01(\tR\x04file\"\xa0\x01\n" +
+	"\x04file\x18\x05 \x01(\tR\x04file\x12\x14\n" +
+	"\x05limit\x18\x06 \x01(\x05R\x05limit\x12\x12\n" +
+	"\x04wait\x18\a \x01(\bR\x04wait\"\xb4\x01\n" +
 	"\bLogChunk\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
@@ -2186,7 +2212,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12\x18\n" +
 	"\awritten\x18\x06 \x01(\x03R\awritten\x12\x12\n" +
-	"\x04pool\x18\a \x01(\tR\x04pool\"l\n" +
+	"\x04pool\x18\a \x01(\tR\x04pool\x12\x12\n" +
+	"\x04size\x18\b \x01(\x03R\x04size\"l\n" +
 	"\n" +
 	"InputChunk\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x0e\n" +

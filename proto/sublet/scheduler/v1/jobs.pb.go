@@ -11,6 +11,7 @@ package schedulerv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	v1 "sublet.example/sublet/proto/sublet/v1"
@@ -551,7 +552,9 @@ type JobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// As in GetResponse.
-	Stale         string `protobuf:"bytes,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale string `protobuf:"bytes,2,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The request had a wait, and this reply has heeded it. A scheduler of 0.3.0 has neither field.
+	Waited        bool `protobuf:"varint,3,opt,name=waited,proto3" json:"waited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,9 +603,18 @@ func (x *JobResponse) GetStale() string {
 	return ""
 }
 
+func (x *JobResponse) GetWaited() bool {
+	if x != nil {
+		return x.Waited
+	}
+	return false
+}
+
 type GetJobRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// How long the reply may wait for the job to be final. At most 60 s.
+	Wait          *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +654,13 @@ func (x *GetJobRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *GetJobRequest) GetWait() *durationpb.Duration {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
 }
 
 type CancelJobRequest struct {
@@ -1267,7 +1286,7 @@ var File_sublet_scheduler_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x1esublet/scheduler/v1/jobs.proto\x12\x13sublet.scheduler.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1fsublet/scheduler/v1/queue.proto\x1a\x15sublet/v1/types.proto\"\xc8\x04\n" +
+	"\x1esublet/scheduler/v1/jobs.proto\x12\x13sublet.scheduler.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1fsublet/scheduler/v1/queue.proto\x1a\x15sublet/v1/types.proto\"\xc8\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1309,12 +1328,14 @@ const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\aretries\x18\x06 \x01(\rR\aretries\x12\x14\n" +
 	"\x05after\x18\a \x03(\x04R\x05after\x12\x12\n" +
 	"\x04team\x18\b \x01(\tR\x04team\x12\x14\n" +
-	"\x05lines\x18\t \x01(\tR\x05lines\"O\n" +
+	"\x05lines\x18\t \x01(\tR\x05lines\"g\n" +
 	"\vJobResponse\x12*\n" +
 	"\x03job\x18\x01 \x01(\v2\x18.sublet.scheduler.v1.JobR\x03job\x12\x14\n" +
-	"\x05stale\x18\x02 \x01(\tR\x05stale\"\x1f\n" +
+	"\x05stale\x18\x02 \x01(\tR\x05stale\x12\x16\n" +
+	"\x06waited\x18\x03 \x01(\bR\x06waited\"N\n" +
 	"\rGetJobRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\"\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\"\n" +
 	"\x10CancelJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\xe9\x01\n" +
 	"\x0fListJobsRequest\x125\n" +
@@ -1421,7 +1442,8 @@ var file_sublet_scheduler_v1_jobs_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
 	(*v1.File)(nil),               // 18: sublet.v1.File
 	(*v1.Spec)(nil),               // 19: sublet.v1.Spec
-	(*Task)(nil),                  // 20: sublet.scheduler.v1.Task
+	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
+	(*Task)(nil),                  // 21: sublet.scheduler.v1.Task
 }
 var file_sublet_scheduler_v1_jobs_proto_depIdxs = []int32{
 	0,  // 0: sublet.scheduler.v1.Job.state:type_name -> sublet.scheduler.v1.JobState
@@ -1433,33 +1455,34 @@ var file_sublet_scheduler_v1_jobs_proto_depIdxs = []int32{
 	19, // 6: sublet.scheduler.v1.SubmitJobRequest.spec:type_name -> sublet.v1.Spec
 	3,  // 7: sublet.scheduler.v1.SubmitJobRequest.tasks:type_name -> sublet.scheduler.v1.JobTask
 	2,  // 8: sublet.scheduler.v1.JobResponse.job:type_name -> sublet.scheduler.v1.Job
-	0,  // 9: sublet.scheduler.v1.ListJobsRequest.states:type_name -> sublet.scheduler.v1.JobState
-	17, // 10: sublet.scheduler.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
-	2,  // 11: sublet.scheduler.v1.ListJobsResponse.jobs:type_name -> sublet.scheduler.v1.Job
-	20, // 12: sublet.scheduler.v1.ExplainTaskResponse.task:type_name -> sublet.scheduler.v1.Task
-	1,  // 13: sublet.scheduler.v1.ExplainTaskResponse.reason:type_name -> sublet.scheduler.v1.WaitReason
-	12, // 14: sublet.scheduler.v1.Usage.delivered:type_name -> sublet.scheduler.v1.ResourceTime
-	12, // 15: sublet.scheduler.v1.Usage.lost:type_name -> sublet.scheduler.v1.ResourceTime
-	12, // 16: sublet.scheduler.v1.Usage.idle:type_name -> sublet.scheduler.v1.ResourceTime
-	13, // 17: sublet.scheduler.v1.GetUsageResponse.rows:type_name -> sublet.scheduler.v1.Usage
-	13, // 18: sublet.scheduler.v1.GetUsageResponse.total:type_name -> sublet.scheduler.v1.Usage
-	4,  // 19: sublet.scheduler.v1.JobService.SubmitJob:input_type -> sublet.scheduler.v1.SubmitJobRequest
-	6,  // 20: sublet.scheduler.v1.JobService.GetJob:input_type -> sublet.scheduler.v1.GetJobRequest
-	8,  // 21: sublet.scheduler.v1.JobService.ListJobs:input_type -> sublet.scheduler.v1.ListJobsRequest
-	7,  // 22: sublet.scheduler.v1.JobService.CancelJob:input_type -> sublet.scheduler.v1.CancelJobRequest
-	10, // 23: sublet.scheduler.v1.JobService.ExplainTask:input_type -> sublet.scheduler.v1.ExplainTaskRequest
-	14, // 24: sublet.scheduler.v1.JobService.GetUsage:input_type -> sublet.scheduler.v1.GetUsageRequest
-	5,  // 25: sublet.scheduler.v1.JobService.SubmitJob:output_type -> sublet.scheduler.v1.JobResponse
-	5,  // 26: sublet.scheduler.v1.JobService.GetJob:output_type -> sublet.scheduler.v1.JobResponse
-	9,  // 27: sublet.scheduler.v1.JobService.ListJobs:output_type -> sublet.scheduler.v1.ListJobsResponse
-	5,  // 28: sublet.scheduler.v1.JobService.CancelJob:output_type -> sublet.scheduler.v1.JobResponse
-	11, // 29: sublet.scheduler.v1.JobService.ExplainTask:output_type -> sublet.scheduler.v1.ExplainTaskResponse
-	15, // 30: sublet.scheduler.v1.JobService.GetUsage:output_type -> sublet.scheduler.v1.GetUsageResponse
-	25, // [25:31] is the sub-list for method output_type
-	19, // [19:25] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 9: sublet.scheduler.v1.GetJobRequest.wait:type_name -> google.protobuf.Duration
+	0,  // 10: sublet.scheduler.v1.ListJobsRequest.states:type_name -> sublet.scheduler.v1.JobState
+	17, // 11: sublet.scheduler.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
+	2,  // 12: sublet.scheduler.v1.ListJobsResponse.jobs:type_name -> sublet.scheduler.v1.Job
+	21, // 13: sublet.scheduler.v1.ExplainTaskResponse.task:type_name -> sublet.scheduler.v1.Task
+	1,  // 14: sublet.scheduler.v1.ExplainTaskResponse.reason:type_name -> sublet.scheduler.v1.WaitReason
+	12, // 15: sublet.scheduler.v1.Usage.delivered:type_name -> sublet.scheduler.v1.ResourceTime
+	12, // 16: sublet.scheduler.v1.Usage.lost:type_name -> sublet.scheduler.v1.ResourceTime
+	12, // 17: sublet.scheduler.v1.Usage.idle:type_name -> sublet.scheduler.v1.ResourceTime
+	13, // 18: sublet.scheduler.v1.GetUsageResponse.rows:type_name -> sublet.scheduler.v1.Usage
+	13, // 19: sublet.scheduler.v1.GetUsageResponse.total:type_name -> sublet.scheduler.v1.Usage
+	4,  // 20: sublet.scheduler.v1.JobService.SubmitJob:input_type -> sublet.scheduler.v1.SubmitJobRequest
+	6,  // 21: sublet.scheduler.v1.JobService.GetJob:input_type -> sublet.scheduler.v1.GetJobRequest
+	8,  // 22: sublet.scheduler.v1.JobService.ListJobs:input_type -> sublet.scheduler.v1.ListJobsRequest
+	7,  // 23: sublet.scheduler.v1.JobService.CancelJob:input_type -> sublet.scheduler.v1.CancelJobRequest
+	10, // 24: sublet.scheduler.v1.JobService.ExplainTask:input_type -> sublet.scheduler.v1.ExplainTaskRequest
+	14, // 25: sublet.scheduler.v1.JobService.GetUsage:input_type -> sublet.scheduler.v1.GetUsageRequest
+	5,  // 26: sublet.scheduler.v1.JobService.SubmitJob:output_type -> sublet.scheduler.v1.JobResponse
+	5,  // 27: sublet.scheduler.v1.JobService.GetJob:output_type -> sublet.scheduler.v1.JobResponse
+	9,  // 28: sublet.scheduler.v1.JobService.ListJobs:output_type -> sublet.scheduler.v1.ListJobsResponse
+	5,  // 29: sublet.scheduler.v1.JobService.CancelJob:output_type -> sublet.scheduler.v1.JobResponse
+	11, // 30: sublet.scheduler.v1.JobService.ExplainTask:output_type -> sublet.scheduler.v1.ExplainTaskResponse
+	15, // 31: sublet.scheduler.v1.JobService.GetUsage:output_type -> sublet.scheduler.v1.GetUsageResponse
+	26, // [26:32] is the sub-list for method output_type
+	20, // [20:26] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_sublet_scheduler_v1_jobs_proto_init() }

@@ -669,9 +669,11 @@ type WaitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Unset means 60 s, which is also the most.
-	Timeout       *durationpb.Duration `protobuf:"bytes,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timeout *durationpb.Duration `protobuf:"bytes,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// If it is set, the call also returns as soon as the task's last_container is another.
+	KnownContainer *string `protobuf:"bytes,3,opt,name=known_container,json=knownContainer,proto3,oneof" json:"known_container,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WaitRequest) Reset() {
@@ -716,6 +718,13 @@ func (x *WaitRequest) GetTimeout() *durationpb.Duration {
 		return x.Timeout
 	}
 	return nil
+}
+
+func (x *WaitRequest) GetKnownContainer() string {
+	if x != nil && x.KnownContainer != nil {
+		return *x.KnownContainer
+	}
+	return ""
 }
 
 type WaitResponse struct {
@@ -1071,10 +1080,12 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\fListResponse\x12/\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x19.sublet.scheduler.v1.TaskR\x05tasks\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\tR\x05stale\"R\n" +
+	"\x05stale\x18\x03 \x01(\tR\x05stale\"\x94\x01\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
-	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"S\n" +
+	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12,\n" +
+	"\x0fknown_container\x18\x03 \x01(\tH\x00R\x0eknownContainer\x88\x01\x01B\x12\n" +
+	"\x10_known_container\"S\n" +
 	"\fWaitResponse\x12-\n" +
 	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\tR\x05stale\"\x1f\n" +
@@ -1186,6 +1197,7 @@ func file_sublet_scheduler_v1_queue_proto_init() {
 	if File_sublet_scheduler_v1_queue_proto != nil {
 		return
 	}
+	file_sublet_scheduler_v1_queue_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

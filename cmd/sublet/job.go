@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -22,6 +24,7 @@ import (
 )
 
 const (
+	// jobPoll is how often progress is read. The end of a job shows at once.
 	jobPoll = 500 * time.Millisecond
 	// progressEvery spaces the lines of progress that go to a file, where each stays.
 	progressEvery = 10 * time.Second
@@ -74,7 +77,12 @@ func ask[Request, Reply any](
 }
 
 func getJob(ctx context.Context, r *queueclient.Remote, id uint64) (*pb.Job, error) {
-	reply, err := ask(ctx, r, queueclient.API.GetJob, &pb.GetJobRequest{Id: id})
+	return waitForJob(ctx, r, id, 0)
+}
+
+// waitForJob returns a job as soon as it is final, or as it is after wait.
+func waitForJob(ctx context.Context, r *queueclient.Remote, id uint64, wait time.Duration) (*pb.Job, error) {
+	reply, err := ask(ctx, r, queueclient.API.GetJob, &pb.GetJobRequest{Id: id, Wait: durationpb.New(wait)})
 	if err != nil {
 		return nil, fmt.Errorf("job %d: %w", id, err)
 	}
@@ -157,8 +165,9 @@ func awaitJob(ctx context.Context, remote *queueclient.Remote, id uint64) (*pb.J
 		}
 		shown, shownAt = line, time.Now()
 	}
-	for ; ctx.Err() == nil; _ = mono.Sleep(ctx, jobPoll) {
-		switch job, err := getJob(ctx, remote, id); {
+	for wait := time.Duration(0); ctx.Err() == nil; wait = jobPoll {
+		asked := time.Now()
+		switch job, err := waitForJob(ctx, remote, id, wait); {
 		case err == nil:
 			if show(progress(job), queue.JobIsFinal(job)); queue.JobIsFinal(job) {
 				return job, nil
@@ -169,6 +178,7 @@ func awaitJob(ctx context.Context, remote *queueclient.Remote, id uint64) (*pb.J
 		default:
 			return nil, err
 		}
+		_ = mono.Sleep(ctx, wait-time.Since(asked)) // A call that fails has not waited, nor has a scheduler of 0.3.0.
 	}
 	show(shown, true)
 	code := exitInterrupted

@@ -21,8 +21,8 @@ import (
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
-// readers is how many tasks' output is read at once.
-const readers = 16
+// readers is how many tasks' output is read at once. They share readAhead.
+const readers, readAhead = 16, 16 << 20
 
 // jobOutputFlags choose the tasks whose output a command reads.
 type jobOutputFlags struct {
@@ -77,6 +77,7 @@ func (f *jobOutputFlags) reader(ctx context.Context) (*jobReader, error) {
 // copy returns an error if any of the output is missing.
 func (r *jobReader) copy(ctx context.Context, w io.Writer, t *queue.Task, output container.Output) error {
 	logs := outputOf(r.from, t, output)
+	logs.ReadAhead = readAhead / max(1, min(readers, len(r.tasks)))
 	if r.gaveUp.Load() {
 		logs.Patience = 0
 	}

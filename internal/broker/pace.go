@@ -27,7 +27,10 @@ func (c *Core) commitSoon(now mono.Time, why container.Reason) {
 	if why != container.Exited {
 		due = now.Add(c.cfg.Pace.Kill)
 		p.kills++
+	} else if now.Sub(p.endedAt) >= c.cfg.Pace.Exit { // Ends are so rare that no company is likely, and a person may be waiting.
+		due = now
 	}
+	p.endedAt = now
 	if due == now || len(p.queue.changes) >= manyChanges || p.kills >= manyKills {
 		p.urgent = true
 	} else if p.endsDue == 0 || due < p.endsDue {

@@ -14,10 +14,12 @@ func TestAnEndWaitsForCompanyAndNoLonger(t *testing.T) {
 		why  container.Reason
 		ends int
 		wait time.Duration
+		lull time.Duration // Since the end before.
 	}{
-		"an exit": {container.Exited, 1, DefaultPace.Exit},
-		"a kill":  {container.ReclaimedMemory, 1, DefaultPace.Kill},
-		"a surge": {container.ReclaimedMemory, manyKills, 0},
+		"an exit":     {container.Exited, 1, DefaultPace.Exit, DefaultPace.Exit - 1},
+		"a lone exit": {container.Exited, 1, 0, DefaultPace.Exit},
+		"a kill":      {container.ReclaimedMemory, 1, DefaultPace.Kill, time.Second},
+		"a surge":     {container.ReclaimedMemory, manyKills, 0, 0},
 	} {
 		w := newWorld(t, 1)
 		var nodes []*node
@@ -29,6 +31,7 @@ func TestAnEndWaitsForCompanyAndNoLonger(t *testing.T) {
 		}
 		h := w.hosts[0]
 		h.cfg.Pace, h.ticks.nextAt = DefaultPace, w.now.Add(time.Second)
+		h.log.endedAt = w.now.Add(-c.lull)
 		for i, n := range nodes {
 			ends := []link.Ended{{ID: container.ID(fmt.Sprint("c", i)), End: container.End{Reason: c.why}}}
 			h.Report(w.now, n.link, &link.Report{Epoch: n.link.epoch(), Offer: n.link.offer, Ends: ends})

@@ -53,6 +53,7 @@ type proposer struct {
 	queue   work
 	urgent  bool      // The queue holds something that should not wait for the next tick.
 	endsDue mono.Time // When the ends in the queue become urgent, or zero.
+	endedAt mono.Time // Of the latest end.
 	kills   int       // Since the last batch.
 	seq     uint64
 	flights []*flight // In order of Seq.

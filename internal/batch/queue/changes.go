@@ -131,6 +131,9 @@ func (c *Core) note(t *task) {
 	c.unsaved.Tasks, c.weight = append(c.unsaved.Tasks, t.view()), c.weight+rowWeight
 }
 
+// HasUnsavedStates reports whether any task has changed since the last call of [Core.Unsaved].
+func (c *Core) HasUnsavedStates() bool { return len(c.unsaved.Tasks) > 0 }
+
 // Mark returns how far the Core has come.
 func (c *Core) Mark() Mark {
 	if c.word != "" && len(c.later) == 0 { // Otherwise the link is not where the tasks are.

@@ -194,3 +194,8 @@ func TestTheLastOfTheOutputIsKeptHoweverMuchThePipeHolds(t *testing.T) {
 		t.Errorf("%d of %d bytes are kept, and the drain gave %v", len(kept), inPipe, err)
 	}
 }
+
+func written(dir string) int64 {
+	chunk, _ := readStream(dir, 0, 0)
+	return chunk.Size
+}

@@ -9,8 +9,11 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from dataclasses import replace
 from datetime import date, datetime, timedelta, timezone
+from functools import partial
+from itertools import takewhile
 from pathlib import Path
 from typing import Literal, TypeVar, get_args
 
@@ -28,6 +31,7 @@ _GRACE = 1.0
 """How long past its timeout a wait listens for an answer, so that a timeout of 0 gets one too."""
 _NO_ANSWER = "no scheduler answered in time"
 _READERS = 8
+_PIECE, _PIECES_AT_ONCE = 1 << 20, 3
 _MOST_EMPTY_READS = 200
 
 Grouping = Literal["day", "team", "job"]
@@ -85,7 +89,7 @@ class Client:
             schedulers = schedulers.split(",")
         folder = Path(certs or os.environ.get("SUBLET_CERTS") or "/etc/sublet/certs").expanduser().absolute()
         self._transport = Transport([s.strip() for s in schedulers if s.strip()], folder, patience)
-        self._told = False
+        self._told = self._holds_calls = False
 
     def close(self) -> None:
         self._transport.close()
@@ -227,8 +231,9 @@ class Client:
         most = None if timeout is None else _spec.seconds("timeout", timeout)
         began, poll, last = time.monotonic(), _FIRST_POLL, None
         limit = None if most is None else began + most + _GRACE
+        hold = 0.0
         while True:
-            now = _by(limit, lambda: self.job(job))
+            now = _by(limit, partial(self._next_look, job, hold))
             if now is None:
                 seen = last or (job if isinstance(job, Job) and not job.done else None)
                 raise _timed_out(job, seen and replace(seen, stale=_NO_ANSWER))
@@ -239,13 +244,20 @@ class Client:
             left = poll if most is None else began + most - time.monotonic()
             if left <= 0:
                 raise _timed_out(job, now)
-            time.sleep(min(poll, left))
-            last, poll = now, min(1.5 * poll, _LAST_POLL)
+            last, hold, poll = now, min(poll, left), min(1.5 * poll, _LAST_POLL)
         if check and now.state != "succeeded":
             failure = JobFailed(self._why(now, limit))
             failure.job = now
             raise failure
         return now
+
+    def _next_look(self, job: Job | int, after: float) -> Job:
+        """Returns a job after so many seconds, or as soon as it is done."""
+        if after and self._holds_calls:
+            with suppress(InvalidArgument):  # One of 0.3.0 has taken over, in the middle of an upgrade.
+                return self._job("GetJob", {"id": _id(job), "wait": f"{after:.6f}s"})
+        time.sleep(after)
+        return self.job(job)
 
     def _why(self, job: Job, limit: float | None) -> str:
         if job.cancelled_by:
@@ -317,6 +329,7 @@ class Client:
 
     def _job(self, method: str, request: JSON, *, adds: bool = False) -> Job:
         reply = self._transport.call(_JOBS + method, request, adds=adds)
+        self._holds_calls = "waited" in reply  # A scheduler of 0.3.0 refuses a field that it does not know.
         return job_from(reply["job"], self._stale(reply))
 
     def _pages(self, method: str, request: JSON, field: str, record: Callable[[JSON, str], _T]) -> Iterator[_T]:
@@ -332,12 +345,16 @@ class Client:
         what = f"{which.get('file') or 'the output'} of task {task.index} of job {task.job}"
         if not task.container:
             raise NotFound(f"{what}: the task has not run, and is {task.state}")
-        pieces, offset, dropped, empty, so_far = [], 0, 0, 0, 0
-        while True:
+
+        def read(offset: int) -> JSON:
             try:
-                reply = self._transport.call(_READ_LOGS, {"id": task.container, "offset": offset} | which)
+                return self._transport.call(_READ_LOGS, {"id": task.container, "offset": offset} | which)
             except Error as error:
                 raise type(error)(f"{what}: {error}") from None
+
+        pieces, offset, dropped, empty, so_far = [], 0, 0, 0, 0
+        while True:
+            reply = read(offset)
             pieces.append(base64.b64decode(reply["data"]))
             dropped += max(0, int(reply["offset"]) - offset)
             offset = max(offset, int(reply["next_offset"]))
@@ -348,11 +365,33 @@ class Client:
                 if (empty := empty + 1) > _MOST_EMPTY_READS:
                     raise Unavailable(f"{what}: its node does not give the end of it")
                 time.sleep(_FIRST_POLL)
+            elif len(pieces) == 1:
+                pieces += _read_ahead(read, offset, int(reply.get("size", 0)))
+                offset += sum(map(len, pieces[1:]))
         if dropped:
             cut = Truncated(f"{what}: the node dropped {dropped} bytes; this error's data has the rest")
             cut.data = b"".join(pieces)
             raise cut
         return b"".join(pieces)
+
+
+def _read_ahead(read: Callable[[int], JSON], offset: int, size: int) -> Iterator[bytes]:
+    """Reads the whole pieces before size side by side. It stops at a hole, which the next read finds."""
+
+    def piece(start: int) -> bytes:
+        data = b""
+        while len(data) < _PIECE:
+            reply = read(start + len(data))
+            if not reply["data"] or int(reply["offset"]) != start + len(data):
+                break
+            data += base64.b64decode(reply["data"])
+        return data[:_PIECE]
+
+    readers = ThreadPoolExecutor(_PIECES_AT_ONCE)
+    try:
+        yield from takewhile(lambda data: len(data) == _PIECE, readers.map(piece, range(offset, size - _PIECE, _PIECE)))
+    finally:
+        readers.shutdown(wait=False, cancel_futures=True)
 
 
 def _by(limit: float | None, read: Callable[[], _T]) -> _T | None:

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
@@ -15,12 +17,14 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
 const (
-	followPoll    = 200 * time.Millisecond
-	firstFeedPoll = 25 * time.Millisecond
-	busyPause     = time.Second
+	// LongPoll is how long a call waits for news. It is short of the time after which a second scheduler is asked.
+	LongPoll  = time.Second
+	copyRetry = 200 * time.Millisecond
+	busyPause = time.Second
 	// longWait is when a user is told that a task still has no room.
 	longWait = 5 * time.Second
 )
@@ -52,16 +56,15 @@ type Attachment struct {
 func Follow(ctx context.Context, r *Remote, id queue.TaskID, to Attachment) (queue.Task, error) {
 	var current *attached
 	var kills uint32
-	tellAt, poll := time.Now().Add(longWait), followPoll
-	if to.Feed != nil { // Its command may do nothing until its container is known here.
-		poll = firstFeedPoll
-	}
-	for ; ; poll = min(2*poll, followPoll) {
-		task, err := outlast(ctx, to.Notify, func() (queue.Task, error) { return r.Wait(ctx, id, poll) })
+	tellAt, known := time.Now().Add(longWait), ""
+	for {
+		request := &pb.WaitRequest{Id: uint64(id), Timeout: durationpb.New(LongPoll), KnownContainer: new(known)}
+		task, err := outlast(ctx, to.Notify, func() (queue.Task, error) { return r.wait(ctx, request) })
 		if err != nil {
 			current.stop()
 			return queue.Task{}, err
 		}
+		known = string(task.Last)
 		if task.Kills > kills {
 			kills = task.Kills
 			why := "" // The next container may have ended too.
@@ -107,14 +110,24 @@ func outlast(ctx context.Context, notify func(string), call func() (queue.Task, 
 // Its methods do nothing for nil.
 type attached struct {
 	id      container.ID
-	copies  []logCopy
+	copies  []*logCopy
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 }
 
 type logCopy struct {
-	logs *client.Logs
-	to   Output
+	logs  *client.Logs
+	to    Output
+	whole bool // The background copy has reached the end.
+}
+
+func (c *logCopy) follow(ctx context.Context) {
+	for c.logs.Copy(ctx, c.to, true) != nil {
+		if mono.Sleep(ctx, copyRetry) != nil {
+			return
+		}
+	}
+	c.whole = true
 }
 
 func (to *Attachment) attach(ctx context.Context, task *queue.Task) *attached {
@@ -123,14 +136,11 @@ func (to *Attachment) attach(ctx context.Context, task *queue.Task) *attached {
 	for _, stream := range to.Streams {
 		stream.To.Restart()
 		logs := &client.Logs{Brokers: to.Brokers, ID: task.Last, Node: task.Node, Output: stream.From}
-		if a.copies = append(a.copies, logCopy{logs, stream.To}); task.State.Final() {
-			continue
+		c := &logCopy{logs: logs, to: stream.To}
+		a.copies = append(a.copies, c)
+		if !task.State.Final() {
+			a.running.Go(func() { c.follow(ctx) })
 		}
-		a.running.Go(func() {
-			for logs.Copy(ctx, stream.To, true) != nil && ctx.Err() == nil {
-				_ = mono.Sleep(ctx, followPoll)
-			}
-		})
 	}
 	if to.Feed != nil && !task.State.Final() {
 		a.running.Go(func() { to.Feed(ctx, a.id) })
@@ -146,7 +156,7 @@ func (a *attached) stop() {
 }
 
 // drain stops the background copies, and then runs rest for all streams at once.
-func (a *attached) drain(rest func(logCopy) error) error {
+func (a *attached) drain(rest func(*logCopy) error) error {
 	if a == nil {
 		return nil
 	}
@@ -160,19 +170,21 @@ func (a *attached) drain(rest func(logCopy) error) error {
 
 // leave copies what can be had of a container that was killed. A lost node's output is lost with it.
 func (a *attached) leave(ctx context.Context) {
-	_ = a.drain(func(c logCopy) error { return c.logs.Copy(ctx, c.to, false) })
+	_ = a.drain(func(c *logCopy) error { return c.logs.Copy(ctx, c.to, false) })
 }
 
 // finish copies the rest of the output of a final task's last container.
 func (to *Attachment) finish(ctx context.Context, last *attached, task *queue.Task) error {
 	var told sync.Once
-	err := last.drain(func(c logCopy) error {
+	err := last.drain(func(c *logCopy) error {
 		if !task.End.Reason.Disrupted() { // Otherwise it was cancelled after a kill, and its node may be gone.
 			c.logs.Patience = client.RestartPatience
 			c.logs.Waiting = func(why error) { told.Do(func() { to.Notify(fmt.Sprint("still trying: ", why)) }) }
 		}
-		if err := c.logs.CopyToEnd(ctx, c.to); err != nil {
-			return err
+		if !c.whole {
+			if err := c.logs.CopyToEnd(ctx, c.to); err != nil {
+				return err
+			}
 		}
 		if c.logs.Dropped > 0 {
 			return fmt.Errorf("the node dropped %d bytes of %v before they were read", c.logs.Dropped, c.logs.Output)

@@ -87,9 +87,13 @@ func (r *Remote) submit(ctx context.Context, spec *container.Spec, keepOutput bo
 
 // Wait returns a task as soon as it is final, or as it is at the timeout, which may be zero.
 func (r *Remote) Wait(ctx context.Context, id queue.TaskID, timeout time.Duration) (queue.Task, error) {
-	reply, err := client.Call(ctx, &r.Servers, API.Wait, &pb.WaitRequest{Id: uint64(id), Timeout: durationpb.New(timeout)})
+	return r.wait(ctx, &pb.WaitRequest{Id: uint64(id), Timeout: durationpb.New(timeout)})
+}
+
+func (r *Remote) wait(ctx context.Context, request *pb.WaitRequest) (queue.Task, error) {
+	reply, err := client.Call(ctx, &r.Servers, API.Wait, request)
 	if err != nil {
-		return queue.Task{}, fmt.Errorf("task %d: %w", id, err)
+		return queue.Task{}, fmt.Errorf("task %d: %w", request.GetId(), err)
 	}
 	r.noteStale(reply.GetStale())
 	return queue.TaskFrom(reply.GetTask()), nil

@@ -125,8 +125,12 @@ func (s jobService) SubmitJob(ctx context.Context, m *pb.SubmitJobRequest) (*pb.
 }
 
 func (s jobService) GetJob(ctx context.Context, m *pb.GetJobRequest) (*pb.JobResponse, error) {
-	job, err := s.scheduler.GetJob(ctx, callerOf(ctx), queue.TaskID(m.GetId()))
-	return &pb.JobResponse{Job: job, Stale: s.scheduler.stale()}, coded(err)
+	wait := m.GetWait().AsDuration()
+	if wait < 0 || wait > maxWait {
+		return nil, invalid("wait", "must be from 0 to %v", maxWait)
+	}
+	job, err := s.scheduler.WaitForJob(ctx, callerOf(ctx), queue.TaskID(m.GetId()), wait)
+	return &pb.JobResponse{Job: job, Stale: s.scheduler.stale(), Waited: wait > 0}, coded(err)
 }
 
 func (s jobService) CancelJob(ctx context.Context, m *pb.CancelJobRequest) (*pb.JobResponse, error) {

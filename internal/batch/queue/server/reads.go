@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
-	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/internal/pki"
@@ -114,52 +112,4 @@ func (t *term) freshen(ctx context.Context, tasks []queue.Task, first func(mono.
 		}
 		return err
 	})
-}
-
-// waiters are the calls that wait for one task to be final.
-type waiters struct {
-	count int
-	done  chan struct{}
-}
-
-// Wait returns a task as soon as it is final, or as it is at the timeout.
-func (s *Scheduler) Wait(ctx context.Context, who pki.Identity, id queue.TaskID, timeout time.Duration) (queue.Task, error) {
-	t, err := s.leading()
-	if err != nil {
-		return queue.Task{}, err
-	}
-	var w *waiters
-	err = t.use(func(mono.Time) error {
-		if task, ok := t.core.Get(id); ok && (scopeOf(who) == "" || scopeOf(who) == task.Job.Owner) {
-			if t.waiters[id] == nil {
-				t.waiters[id] = &waiters{done: make(chan struct{})}
-			}
-			w = t.waiters[id]
-			w.count++
-		}
-		return nil
-	})
-	if err != nil {
-		return queue.Task{}, err
-	}
-	if w != nil {
-		waiting, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		_ = t.await(waiting, w.done) // Get tells how things stand.
-		t.client.Do(func(mono.Time, *session.Core) {
-			if w.count--; w.count == 0 && t.waiters[id] == w {
-				delete(t.waiters, id)
-			}
-		})
-	}
-	return s.Get(ctx, who, id)
-}
-
-func (t *term) wakeWaiters(saved []queue.Task) {
-	for i := 0; i < len(saved) && len(t.waiters) > 0; i++ {
-		if w := t.waiters[saved[i].ID]; w != nil && saved[i].State.Final() {
-			close(w.done)
-			delete(t.waiters, saved[i].ID)
-		}
-	}
 }

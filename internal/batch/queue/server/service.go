@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/jsoncodec"
 	"sublet.example/sublet/internal/base/tlslisten"
 	"sublet.example/sublet/internal/batch/queue"
@@ -166,7 +167,8 @@ func (s service) Wait(ctx context.Context, m *pb.WaitRequest) (*pb.WaitResponse,
 	if timeout < 0 || timeout > maxWait {
 		return nil, invalid("timeout", "must be from 0 to %v", maxWait)
 	}
-	task, err := s.scheduler.Wait(ctx, callerOf(ctx), queue.TaskID(m.GetId()), timeout)
+	w := &waiter{known: (*container.ID)(m.KnownContainer)}
+	task, err := s.scheduler.waitForTask(ctx, callerOf(ctx), queue.TaskID(m.GetId()), w, timeout)
 	return &pb.WaitResponse{Task: task.Message(), Stale: s.scheduler.stale()}, coded(err)
 }
 

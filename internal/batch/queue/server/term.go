@@ -66,14 +66,14 @@ type term struct {
 	nextSave chan struct{} // Closed once the present state is stored.
 	awaited  bool          // Somebody waits for nextSave.
 	cleared  chan struct{} // The first save since the session opened.
-	waiters  map[queue.TaskID]*waiters
+	waiters  waiters
 }
 
 func (s *Scheduler) newTerm(number uint64, core *queue.Core, head *pb.Head) (*term, error) {
 	t := &term{
 		Scheduler: s, number: number, core: core, outside: s.options.Client.Standby, sequence: head.GetSequence(),
 		born:   mono.Now().Add(-time.Duration(head.GetProgress().GetAgeMicros()) * time.Microsecond),
-		urgent: make(chan struct{}, 1), hungry: make(chan struct{}, 1), nextSave: make(chan struct{}), waiters: map[queue.TaskID]*waiters{},
+		urgent: make(chan struct{}, 1), hungry: make(chan struct{}, 1), nextSave: make(chan struct{}), waiters: waiters{},
 		cramped: make(chan struct{}, 1), keys: keys{claimed: map[string]chan struct{}{}},
 	}
 	t.ctx, t.end = context.WithCancelCause(context.Background())
@@ -151,6 +151,7 @@ func (h handler) Ready(now mono.Time, s *session.Core) {
 		return
 	}
 	h.SetPaused(h.term.paused.Load() || h.term.ctx.Err() != nil)
+	h.term.saveForWaiters()
 	h.Core.Ready(now, s)
 	if h.WantsSpecs() {
 		signal(h.term.hungry)
@@ -278,7 +279,7 @@ func (t *term) saveOnce(ctx context.Context, last *queue.Changes) (err error) {
 	*last = changes
 	t.client.Do(func(now mono.Time, _ *session.Core) {
 		t.core.Saved(now, changes)
-		t.wakeWaiters(changes.Tasks)
+		t.wakeWaiters(&changes)
 		close(saved)
 	})
 	clear(changes.Added) // An idle queue keeps no spec alive.

@@ -15,6 +15,7 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/inflight"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/mono"
@@ -41,6 +42,7 @@ type Options struct {
 type Collector struct {
 	options Options
 	wake    chan struct{}
+	saving  *inflight.Window // Of long output in the queue's log, where every other change waits behind it.
 
 	mu        sync.Mutex
 	transfers map[container.ID]*transfer // Those that wait for another try.
@@ -49,7 +51,10 @@ type Collector struct {
 
 // New returns a Collector that does nothing until it is run.
 func New(options Options) *Collector {
-	return &Collector{options: options, wake: make(chan struct{}, 1), transfers: map[container.ID]*transfer{}, copying: map[string]grant.Bytes{}}
+	return &Collector{
+		options: options, wake: make(chan struct{}, 1), saving: inflight.New(leastSaving, mostSaving, saveDelay),
+		transfers: map[container.ID]*transfer{}, copying: map[string]grant.Bytes{},
+	}
 }
 
 // Wake says that the Core may have output to read. It never blocks.
@@ -63,7 +68,7 @@ func (c *Collector) Wake() {
 // Run copies output until ctx ends.
 func (c *Collector) Run(ctx context.Context) {
 	var running errgroup.Group
-	running.SetLimit(queue.Collectors)
+	running.SetLimit(queue.Collectors + queue.LongCollectors)
 	defer func() { _ = running.Wait() }()
 	tick := time.NewTicker(queue.CollectRetry)
 	defer tick.Stop()
@@ -89,7 +94,7 @@ func (c *Collector) try(ctx context.Context, e queue.Exit) {
 	defer c.Wake() // Another retry may go now.
 	total, whole := t.total, t.whole
 	err := t.readAll(ctx)
-	if err != nil { // No piece of this try may land after one of the next.
+	if err != nil && e.Long { // No piece of this try may land after one of the next.
 		_ = c.options.Queue.Save(ctx, func(*queue.Core) {})
 	}
 	c.options.Queue.WithCore(func(now mono.Time, core *queue.Core) {
@@ -99,6 +104,9 @@ func (c *Collector) try(ctx context.Context, e queue.Exit) {
 		case err == nil:
 			core.AddPieces(t.pieces)
 			core.Collected(now, e, t.parts)
+		case errors.Is(err, errTooLong):
+			core.TooLong(now, e)
+			again = c.mayPark()
 		case errors.Is(err, queue.ErrFull):
 			core.NoRoom(now, e, err)
 		case connect.CodeOf(err) == connect.CodeNotFound:
@@ -114,10 +122,20 @@ func (c *Collector) try(ctx context.Context, e queue.Exit) {
 func (c *Collector) resume(e queue.Exit) *transfer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t := cmp.Or(c.transfers[e.Container], &transfer{collector: c, exit: e})
+	t := cmp.Or(c.transfers[e.Container], &transfer{collector: c})
+	t.exit = e
 	delete(c.transfers, e.Container)
 	c.copying[e.Team] += t.total
 	return t
+}
+
+// maxParked bounds the memory of the transfers that wait for a long try. Any more begin anew.
+const maxParked = 512
+
+func (c *Collector) mayPark() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.transfers) < maxParked
 }
 
 func (c *Collector) release(t *transfer, again bool) {

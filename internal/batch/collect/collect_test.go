@@ -2,6 +2,7 @@ package collect
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -33,9 +34,10 @@ type leader struct {
 	began time.Time
 	store *store.Store
 
-	mu   sync.Mutex
-	core *queue.Core
-	link *session.Core
+	mu     sync.Mutex
+	core   *queue.Core
+	link   *session.Core
+	stored int // Bytes of output.
 
 	session.Net
 	opening, line, follow session.Tag
@@ -76,6 +78,9 @@ func (l *leader) Save(_ context.Context, f func(*queue.Core)) (err error) {
 	l.WithCore(func(now mono.Time, core *queue.Core) {
 		f(core)
 		changes := core.Unsaved(queue.Changes{})
+		for _, piece := range changes.Pieces {
+			l.stored += len(piece.GetData())
+		}
 		added, badSpec := store.EncodeAdditions(changes.Added)
 		change, badRow := queue.EncodeChange(changes, 0)
 		_, err = l.store.Apply(&pb.Entry{Added: added, Pieces: changes.Pieces, Change: change})
@@ -170,6 +175,87 @@ func TestATaskRunsAgainIfItsCopyStopsForOverAMinute(t *testing.T) {
 		node := &slowNode{data: make([]byte, 600_000), away: [][2]time.Duration{{8 * time.Second, 75 * time.Second}}}
 		if _, task := collectFrom(t, node); task.State != queue.Queued || task.Kills != 1 {
 			t.Errorf("it is %+v", task)
+		}
+	})
+}
+
+// slowLog commits one change at a time, at 2 MiB/s.
+type slowLog struct {
+	*leader
+	turn chan struct{}
+}
+
+func (l slowLog) Save(ctx context.Context, f func(*queue.Core)) error {
+	l.WithCore(func(_ mono.Time, core *queue.Core) { f(core) })
+	l.turn <- struct{}{}
+	defer func() { <-l.turn }()
+	before := l.stored
+	err := l.leader.Save(ctx, func(*queue.Core) {})
+	time.Sleep(time.Duration(l.stored-before) * time.Second / (2 << 20))
+	return err
+}
+
+// sizedOutputs gives each container so many zeros.
+type sizedOutputs struct {
+	subletv1connect.SchedulerServiceClient
+	sizes sync.Map
+}
+
+func (n *sizedOutputs) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
+	known, _ := n.sizes.Load(r.GetId())
+	size := known.(int64)
+	next := min(size, r.GetOffset()+int64(cmp.Or(r.GetLimit(), 1<<20)))
+	return &v1.ReadLogsResponse{Data: make([]byte, next-r.GetOffset()), Offset: r.GetOffset(), NextOffset: next, Size: size, Done: next == size}, nil
+}
+
+func TestOneTeamsLongOutputDoesNotHoldUpAnothers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, nodes := slowLog{newLeader(t), make(chan struct{}, 1)}, new(sizedOutputs)
+		c := New(Options{
+			Queue: l,
+			Brokers: func() *client.Brokers {
+				return &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{nodes}}
+			},
+			DiskSpace: func() (free, size grant.Bytes, _ error) { return 100 * grant.GiB, 100 * grant.GiB, nil },
+		})
+		exit := func(owner string, size int64) (id queue.TaskID) {
+			_ = l.Save(t.Context(), func(core *queue.Core) {
+				id = core.Submit(l.now(), owner, queue.Submission{Spec: queuetest.JobSpec()(0)})
+			})
+			l.WithCore(func(now mono.Time, core *queue.Core) {
+				name := string(queue.AppendContainerID(nil, core.Name(), id, "1", 1))
+				nodes.sizes.Store(name, size)
+				core.Ended(now, &container.Record{ID: container.ID(name), State: container.Ended, End: container.End{Reason: container.Exited, OutputOnNode: true}})
+			})
+			c.Wake()
+			return id
+		}
+		await := func(id queue.TaskID) {
+			for task := (queue.Task{}); task.State != queue.Succeeded; task, _ = l.store.Get(id) {
+				if time.Since(l.began) > 5*time.Minute {
+					t.Fatalf("task %d is %+v", id, task)
+				}
+				time.Sleep(100 * time.Millisecond)
+				_ = l.Save(t.Context(), func(*queue.Core) {})
+			}
+		}
+		var large []queue.TaskID
+		for range 70 {
+			large = append(large, exit("submitter/big", 512<<10))
+		}
+		go c.Run(t.Context())
+		time.Sleep(time.Second)
+		for _, size := range []int64{10, 100_000} {
+			began := time.Now()
+			if await(exit("submitter/small", size)); time.Since(began) > 2*time.Second {
+				t.Errorf("a task with %d bytes took %v", size, time.Since(began))
+			}
+		}
+		for _, id := range large {
+			await(id)
+		}
+		if took := time.Since(l.began); took > 25*time.Second { // The log alone takes 17.5 s.
+			t.Errorf("the long ones took %v", took)
 		}
 	})
 }

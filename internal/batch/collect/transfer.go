@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -22,10 +23,19 @@ const (
 	// DiskReserve is what output leaves of the scheduler's disk, so that it can't stop the queue. A small disk keeps a third.
 	DiskReserve = 4 * grant.GiB
 	// piecesAtOnce is how many pieces a transfer gathers before it waits for them to be stored.
-	piecesAtOnce = 4
+	piecesAtOnce = 16
+	readAhead    = 2 * piecesAtOnce * store.PieceSize
+	// shortOutput is the most that a first try keeps. It is stored together with its task's end.
+	shortOutput = store.PieceSize - 1
+	// Long output may delay the queue's other changes by about saveDelay. So many bytes of it are being stored at once.
+	saveDelay               = 100 * time.Millisecond
+	leastSaving, mostSaving = 2 * store.PieceSize, 16 << 20
 )
 
-var errTooMuchOutput = fmt.Errorf("%w: it keeps at most %v of a task", queue.ErrFull, MaxKeptOutput)
+var (
+	errTooLong       = errors.New("it is too long for a first try")
+	errTooMuchOutput = fmt.Errorf("%w: it keeps at most %v of a task", queue.ErrFull, MaxKeptOutput)
+)
 
 // transfer is the copy of one container's outputs, one after another. A try goes on where the last one stopped.
 type transfer struct {
@@ -63,12 +73,18 @@ func (t *transfer) readAll(ctx context.Context) error {
 		}
 		t.whole, t.reading = t.whole+1, nil
 	}
+	if t.exit.Long {
+		return t.flush(ctx)
+	}
 	return t.checkRoom()
 }
 
 func (t *transfer) read(ctx context.Context, output container.Output) error {
 	if t.reading == nil {
-		t.reading = &client.Logs{ID: t.exit.Container, Output: output}
+		t.reading = &client.Logs{ID: t.exit.Container, Output: output, ReadAhead: shortOutput + 1}
+		if t.exit.Long {
+			t.reading.ReadAhead = readAhead
+		}
 		t.parts = append(t.parts, &pb.OutputPart{Stderr: output.Stderr, File: output.File})
 	}
 	t.reading.Brokers = t.collector.options.Brokers()
@@ -98,7 +114,7 @@ func (w partWriter) Write(data []byte) (int, error) {
 	part := w.parts[len(w.parts)-1]
 	for rest := data; len(rest) > 0; {
 		if part.GetSize()%store.PieceSize == 0 {
-			if err := w.flush(w.ctx); err != nil {
+			if err := w.flushIfMany(w.ctx); err != nil {
 				return len(data) - len(rest), err
 			}
 			w.pieces = append(w.pieces, &pb.Piece{Task: uint64(w.exit.Task), Part: uint32(len(w.parts) - 1), Number: uint32(part.GetSize() / store.PieceSize)})
@@ -109,21 +125,32 @@ func (w partWriter) Write(data []byte) (int, error) {
 		part.Size, w.total = part.GetSize()+int64(n), w.total+grant.Bytes(n)
 		w.collector.count(w.exit.Team, grant.Bytes(n))
 	}
+	if !w.exit.Long && w.total > shortOutput {
+		return len(data), errTooLong
+	}
 	return len(data), nil
 }
 
-// flush stores the pieces, if there are enough.
-func (t *transfer) flush(ctx context.Context) error {
+func (t *transfer) flushIfMany(ctx context.Context) error {
 	if len(t.pieces) < piecesAtOnce {
 		return nil
 	}
-	if err := t.checkRoom(); err != nil {
-		return err
+	return t.flush(ctx)
+}
+
+// flush stores the pieces.
+func (t *transfer) flush(ctx context.Context) error {
+	err := t.checkRoom()
+	for err == nil && len(t.pieces) > 0 {
+		err = t.collector.saving.Use(ctx, len(t.pieces)*store.PieceSize, func(allowed int) (int, error) {
+			n := allowed / store.PieceSize
+			return n * store.PieceSize, t.collector.options.Queue.Save(ctx, func(core *queue.Core) {
+				core.AddPieces(t.pieces[:n])
+				t.pieces = t.pieces[n:]
+			})
+		})
 	}
-	return t.collector.options.Queue.Save(ctx, func(core *queue.Core) {
-		core.AddPieces(t.pieces)
-		t.pieces = nil
-	})
+	return err
 }
 
 // checkRoom lets a team hold no more than it leaves free, so that there is always room for one that holds less.

@@ -76,6 +76,7 @@ func (c *Core) closeLagging(now mono.Time) {
 		return
 	}
 	c.lagsAt = now
+	c.releaseTeams(now)
 	var changed []string
 	for name := range c.lagging {
 		if !c.lags(now, name) {

@@ -27,6 +27,7 @@ const (
 type collection struct {
 	collecting map[TaskID]*task
 	backlog
+	longCopies
 	retries  []Exit // To be read again after a failure, oldest first.
 	retrying int    // Those of them that are being read.
 	// dropping has the tasks whose pieces the unsaved change drops. Pieces are stored ahead of their change, so
@@ -44,6 +45,7 @@ type Exit struct {
 	Team      string
 	Recipe    Recipe
 	Failed    bool // The task has, whatever becomes of its output.
+	Long      bool // See [Core.TooLong].
 
 	node    string
 	due     mono.Time
@@ -73,7 +75,8 @@ func (c *Core) startCollecting(t *task) {
 // HasExits reports whether some output awaits its first try.
 func (c *Core) HasExits() bool { return len(c.turns) > 0 }
 
-// NextExit returns output to read. The driver must answer with [Core.Collected], [Core.Unreachable], [Core.Dropped] or [Core.NoRoom].
+// NextExit returns output to read. The driver must answer with [Core.Collected], [Core.Unreachable], [Core.Dropped],
+// [Core.NoRoom] or [Core.TooLong].
 func (c *Core) NextExit(now mono.Time) (e Exit, ok bool) {
 	if c.Full() {
 		return e, false
@@ -83,14 +86,20 @@ func (c *Core) NextExit(now mono.Time) (e Exit, ok bool) {
 		e, ok, c.retries, c.retrying = c.retries[0], true, c.retries[1:], c.retrying+1
 		e.retried = true
 	}
+	if !ok {
+		return c.popLong()
+	}
 	return e, ok
 }
 
 // endTry frees a collector.
 func (c *collection) endTry(e Exit) {
-	if e.retried {
+	switch {
+	case e.retried:
 		c.retrying--
-	} else {
+	case e.Long:
+		c.longRead(e)
+	default:
 		c.exitRead(e)
 	}
 }
@@ -102,6 +111,7 @@ func (c *Core) AddPieces(pieces []*pb.Piece) { c.unsaved.Pieces = append(c.unsav
 func (c *Core) Collected(now mono.Time, e Exit, parts []*pb.OutputPart) {
 	t := c.endCollection(e, parts)
 	c.finish(now, t, outcome(t.End))
+	c.holdBackIfLagging(now, e)
 }
 
 // Unreachable has the rest of some output read later. It counts as lost once no try has read any for collectPatience.

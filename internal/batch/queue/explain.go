@@ -87,6 +87,9 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 	case large == 0:
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, fmt.Sprintf(
 			"it requests %v, and no node lends that much; the most on any is %v cores, and %v", request, most.CPU, most.Memory)
+	case c.isHeldBack(t.job.teamName()):
+		return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf(
+			"team %s starts no task until more of its earlier ones' output has been copied from their nodes, which lags; a store has no such limit", t.job.teamName())
 	case !c.placer.Allows(t, t.shape) && t.phase != loading:
 		detail := fmt.Sprintf("team %s holds %v, and its quota is %s", t.job.teamName(), used, quotaText(quota))
 		if quota.Admits(used.Add(request)) {

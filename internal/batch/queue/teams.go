@@ -50,7 +50,13 @@ func (c *Core) ReplayTeams(policy *pb.Teams) {
 	}
 }
 
-func (c *Core) setTerms(name string) { c.placer.SetTerms(c.numbers[name], c.byName.Terms(name)) }
+func (c *Core) setTerms(name string) {
+	terms := c.byName.Terms(name)
+	if c.isHeldBack(name) {
+		terms.Quota.Memory = 1 // No task fits a byte.
+	}
+	c.placer.SetTerms(c.teamNumber(name), terms)
+}
 
 // Terms returns the policy's entry for a team, which may be nil.
 func (s *teams) Terms(team string) *v1.Team { return s.byName.Entry(team) }

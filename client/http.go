@@ -37,6 +37,7 @@ func HTTPClient(config *tls.Config, dial DialFunc) *http.Client {
 		HTTP2: &http.HTTP2Config{
 			SendPingTimeout:               2 * time.Second,
 			PingTimeout:                   8 * time.Second,
+			MaxReadFrameSize:              256 << 10, // A server starts a goroutine for each frame of a large reply.
 			MaxReceiveBufferPerStream:     streamWindow,
 			MaxReceiveBufferPerConnection: 4 * streamWindow,
 		},

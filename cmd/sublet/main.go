@@ -3,6 +3,8 @@
 package main
 
 import (
+	"runtime/debug"
+
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/ops/cli"
 )
@@ -71,4 +73,7 @@ var (
 
 const description = "Sublet lends idle CPU and memory to batch work, and takes it back."
 
-func main() { cli.Main(new(commands), description) }
+func main() {
+	debug.SetGCPercent(400) // Most commands then end before their first collection.
+	cli.Main(new(commands), description)
+}

@@ -29,6 +29,7 @@ var setting struct {
 	sync.Mutex
 	usual      int // Zero unless this package has taken charge.
 	forGarbage int
+	forBulk    int
 	putOff     int
 	puttingOff int // Calls of PutOff whose collection is not done.
 	inForce    int
@@ -42,7 +43,7 @@ func adjust(change func()) {
 	s.Lock()
 	defer s.Unlock()
 	change()
-	if wanted := max(s.usual, s.forGarbage) + min(s.puttingOff, 1)*s.putOff; wanted != s.inForce {
+	if wanted := max(s.usual, s.forGarbage, s.forBulk) + min(s.puttingOff, 1)*s.putOff; wanted != s.inForce {
 		s.inForce = wanted
 		debug.SetGCPercent(wanted)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/inflight"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/broker"
@@ -37,7 +38,9 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 		return nil, err
 	}
 	defer leave()
-	return s.readOutput(ctx, output, r)
+	response, err := s.readOutput(ctx, output, r)
+	gctune.NoteMessage(len(response.GetData()))
+	return response, err
 }
 
 const (

@@ -44,7 +44,7 @@ func newPeers(opts *Options) *peers {
 		DialTLSContext: opts.Credentials.DialHTTP2(opts.Dial, link.Handshake),
 		Protocols:      protocols, IdleConnTimeout: time.Minute, DisableCompression: true,
 		// The small window makes a slow watcher's peers coalesce its feed, instead of this broker buffering it.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: link.Silence, PingTimeout: link.Silence, MaxReceiveBufferPerStream: 256 << 10},
+		HTTP2: &http.HTTP2Config{SendPingTimeout: link.Silence, PingTimeout: link.Silence, MaxReceiveBufferPerStream: 256 << 10, MaxReadFrameSize: 256 << 10},
 	}}
 }
 

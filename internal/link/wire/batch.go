@@ -56,14 +56,41 @@ func (b *batch) add(m Message) {
 	b.messages = append(b.messages, m)
 }
 
+// writeTo writes output last, so that no report waits for it.
 func (b *batch) writeTo(w io.Writer) (err error) {
 	for _, m := range b.messages {
-		if b.encoded, err = fastproto.AppendDelimited(b.encoded, encode(m)); err != nil {
-			return fmt.Errorf("encode: %w", err)
+		if m.LogChunk == nil && err == nil {
+			b.encoded, err = appendFrame(b.encoded, m)
 		}
 	}
-	_, err = w.Write(b.encoded)
+	if err == nil && len(b.encoded) > 0 {
+		_, err = w.Write(b.encoded)
+	}
+	for _, m := range b.messages {
+		if m.LogChunk != nil && err == nil {
+			err = writeChunk(w, m)
+		}
+	}
 	return err
+}
+
+func writeChunk(w io.Writer, m Message) error {
+	frame, err := appendFrame(link.NewBuffer(len(m.LogChunk.Data) + 2*itemSize)[:0], m)
+	if err != nil {
+		return err
+	}
+	link.FreeBuffer(m.LogChunk.Data)
+	defer link.FreeBuffer(frame)
+	_, err = w.Write(frame)
+	return err
+}
+
+func appendFrame(to []byte, m Message) ([]byte, error) {
+	to, err := fastproto.AppendDelimited(to, encode(m))
+	if err != nil {
+		return nil, fmt.Errorf("encode: %w", err)
+	}
+	return to, nil
 }
 
 func (b *batch) recycle() {

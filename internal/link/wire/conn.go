@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/internal/base/entries"
 	"sublet.example/sublet/internal/base/gctune"
+	"sublet.example/sublet/internal/link"
 	linkv1 "sublet.example/sublet/proto/sublet/link/v1"
 )
 
@@ -103,7 +104,8 @@ func (c *Conn) read(frame *linkv1.Frame) error {
 		data, err = c.reader.Peek(int(size))
 		_, _ = c.reader.Discard(len(data)) // The bytes stay in place until the next read.
 	} else {
-		data = make([]byte, size)
+		data = link.NewBuffer(int(size))
+		defer link.FreeBuffer(data) // Unmarshal copies what it keeps.
 		_, err = io.ReadFull(c.reader, data)
 	}
 	if err == nil {
@@ -120,7 +122,7 @@ func (c *Conn) read(frame *linkv1.Frame) error {
 
 // Send queues m, to be encoded and written in the background: its callers hold locks that others wait for. It copies
 // a Report or an Order, but keeps their slices, and any other message. If the write fails the connection closes, and
-// Receive says why.
+// Receive says why. The data of a LogChunk goes to [link.FreeBuffer].
 func (c *Conn) Send(m Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

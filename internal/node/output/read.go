@@ -133,7 +133,7 @@ func readAt(path string, offset int64, most int) (data []byte, size int64, _ err
 	if err != nil || offset >= size {
 		return nil, size, err
 	}
-	data = make([]byte, min(size-offset, int64(most)))
+	data = link.NewBuffer(int(min(size-offset, int64(most))))
 	n, err := f.ReadAt(data, offset)
 	return data[:n], size, err
 }

@@ -103,7 +103,7 @@ func (w watched) Get(ctx context.Context, name string, offset, length int64) (io
 				return err
 			}
 			defer body.Close()
-			_, err = io.Copy(in, moving(ctx, body))
+			_, err = io.CopyBuffer(in, moving(ctx, body), make([]byte, min(max(length, 32<<10), 256<<10)))
 			return err
 		}))
 	}()

@@ -8,6 +8,7 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/mono"
@@ -31,6 +32,7 @@ func (s outputService) ReadLogs(ctx context.Context, r *v1.ReadLogsRequest) (*v1
 		_, err = only(nil, t.freshen(ctx, nil, func(mono.Time) {}))
 	}
 	var reply *v1.ReadLogsResponse
+	defer func() { gctune.NoteMessage(len(reply.GetData())) }()
 	if err == nil {
 		err = s.scheduler.replica.read(func(s *store.Store) (err error) {
 			reply, err = s.ReadOutput(id, r)

@@ -145,7 +145,10 @@ func writeWhole(name string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	err = write(f)
+	draft := &syncingFile{file: f}
+	draft.syncs.SetLimit(1)
+	err = write(draft)
+	err = errors.Join(err, draft.syncs.Wait())
 	if err == nil {
 		err = f.Sync()
 	}
@@ -157,4 +160,20 @@ func writeWhole(name string, write func(io.Writer) error) error {
 		return errors.Join(err, os.Remove(f.Name()))
 	}
 	return nil
+}
+
+// syncingFile has the disk work while more is still arriving, so that the sync at the end has little to do.
+type syncingFile struct {
+	file     *os.File
+	unsynced int
+	syncs    errgroup.Group
+}
+
+func (s *syncingFile) Write(data []byte) (int, error) {
+	const syncEvery = 32 << 20
+	s.unsynced += len(data)
+	if s.unsynced >= syncEvery && s.syncs.TryGo(s.file.Sync) {
+		s.unsynced = 0
+	}
+	return s.file.Write(data)
 }

@@ -104,7 +104,7 @@ func launch() error {
 	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil { // The kernel kills batch first.
 		return NodeFault(err)
 	}
-	if err := cmp.Or(proc.WithholdFiles(), syscall.Setgroups(nil), proc.UseEveryCPU(0), p.openStreams()); err != nil {
+	if err := cmp.Or(proc.WithholdFiles(), unix.Setgroups(nil), proc.UseEveryCPU(0), p.openStreams()); err != nil {
 		return NodeFault(err)
 	}
 	if p.StreamStdin {
@@ -157,10 +157,21 @@ func (p *Plan) dropPrivileges() error {
 	var none [2]unix.CapUserData
 	if err := errors.Join(
 		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
-		syscall.Setgid(p.GID), syscall.Setuid(p.UID),
+		setID(unix.SYS_SETGID, p.GID), setID(unix.SYS_SETUID, p.UID),
 		unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]),
 	); err != nil {
 		return fmt.Errorf("becoming user %d:%d: %w", p.UID, p.GID, err)
+	}
+	if unix.Getuid() != p.UID || unix.Getgid() != p.GID { // On 32-bit machines those calls take 16 bits.
+		return fmt.Errorf("becoming user %d:%d: the kernel gave another", p.UID, p.GID)
+	}
+	return nil
+}
+
+// setID changes only the calling thread, as the exec ends the others. Package syscall would signal each, and spin until it had answered.
+func setID(call uintptr, id int) error {
+	if _, _, errno := unix.RawSyscall(call, uintptr(id), 0, 0); errno != 0 {
+		return errno
 	}
 	return nil
 }

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -61,17 +63,48 @@ func (p *Plan) SetView(v View) {
 	p.addNameFiles()
 }
 
+// targetsOf returns where those of some paths that exist lead.
+func targetsOf(paths []string) map[string]string {
+	targets := map[string]string{}
+	for _, path := range paths {
+		if target, err := filepath.EvalSymlinks(path); err == nil {
+			targets[path] = target
+		}
+	}
+	return targets
+}
+
+// foundPrograms remembers the targets of programFiles for a second. They change only with the node's packages, and the search is
+// a twentieth of a start's cost.
+type foundPrograms struct {
+	mu    sync.Mutex
+	found map[string]string // Never changed once it is made.
+	at    time.Time
+}
+
+var programs foundPrograms
+
+func (f *foundPrograms) targets() map[string]string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.at) >= time.Second {
+		var paths []string
+		for _, pattern := range programFiles {
+			found, _ := filepath.Glob(pattern) // The patterns are well formed.
+			paths = append(paths, found...)
+		}
+		f.found, f.at = targetsOf(paths), time.Now()
+	}
+	return f.found
+}
+
 // resolve gives the launcher paths that exist, with no link in them.
 func (p *Plan) resolve(v View) {
 	p.Hidden, p.Shared, p.Links = v.Hidden, v.Shared, map[string]string{}
-	paths := slices.Clone(v.Visible)
-	for _, pattern := range programFiles {
-		found, _ := filepath.Glob(pattern) // The patterns are well formed.
-		paths = append(paths, found...)
-	}
-	for _, path := range paths {
-		if target, err := filepath.EvalSymlinks(path); err == nil {
-			if p.Visible = append(p.Visible, target); target != path {
+	for _, targets := range []map[string]string{targetsOf(v.Visible), programs.targets()} {
+		for path, target := range targets {
+			p.Visible = append(p.Visible, target)
+			if target != path {
 				p.Links[path] = target
 			}
 		}

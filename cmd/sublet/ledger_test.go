@@ -189,7 +189,6 @@ func TestLedgerReplacesItsLeaderUnderLoad(t *testing.T) {
 	r := newLedgerRig(t, "a", "b", "c")
 	old, d := r.healthy(), r.newPeer("d")
 	r.expect(exitFailed, "nothing was changed", "replace", old, d.String())
-	r.expect(exitFailed, "remove one first", "add", d.String())
 	stays := r.members[slices.IndexFunc(r.members, func(p member.Peer) bool { return p.Name != old })]
 	r.expect(exitBadInput, "is a member already", "replace", old, stays.String())
 	r.members = append(slices.DeleteFunc(r.members, func(p member.Peer) bool { return p.Name == old }), d)

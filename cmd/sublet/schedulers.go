@@ -43,7 +43,11 @@ func (c *schedulersCmd) Run(ctx context.Context) error {
 	if troubled > 0 {
 		err = fmt.Errorf("%d of %d schedulers have a problem", troubled, len(replies))
 	}
-	return errors.Join(table.Print(os.Stdout), err)
+	err = errors.Join(table.Print(os.Stdout), err)
+	for _, loss := range queueclient.ZoneLosses(replies) {
+		terminal.Line(os.Stdout, "- %s", loss)
+	}
+	return err
 }
 
 // queueFlags are the flags of a command that calls the scheduler.

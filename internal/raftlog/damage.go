@@ -23,12 +23,12 @@ func Unusable(dir string, cause error) error {
 	return fmt.Errorf("can't use %s: %w. What it holds may be whole: put that right, and start again", dir, cause)
 }
 
-// openOrSetAside lets a member of three go on as an empty one if its folder is damaged. Nothing is deleted, and the
+// openOrSetAside lets a member that has peers go on as an empty one if its folder is damaged. Nothing is deleted, and the
 // gate makes it wait unless the others have their copies.
 func (l *Log) openOrSetAside() (*disk, error) {
 	o := l.options
 	d, damage := openDisk(o.Dir, o.BeforeSync, l.stop)
-	if !errors.Is(damage, ErrDamaged) || len(o.Members) < MaxMembers {
+	if !errors.Is(damage, ErrDamaged) || len(o.Members) == 1 {
 		return d, damage
 	}
 	aside, err := os.MkdirTemp(o.Dir, asidePrefix+time.Now().UTC().Format("20060102-150405-"))

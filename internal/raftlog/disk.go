@@ -44,7 +44,7 @@ func damaged(dir string, cause error) error {
 		return err
 	}
 	return advisedError{fmt.Errorf("%w: %s: %w", ErrDamaged, dir, cause), ". Start it again: " +
-		"a member of three then copies the ledger from the others. A lone member needs an empty folder and `sublet ledger restore`"}
+		"a member of three or five then copies the ledger from the others. A lone member needs an empty folder and `sublet ledger restore`"}
 }
 
 // label says whose disk this is.

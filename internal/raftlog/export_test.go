@@ -56,3 +56,12 @@ func (l *Log) RepeatFirstAppend(to Peer) (bool, error) {
 	}, response)
 	return response.Success, err
 }
+
+// AppendAsLeaderOf sends a peer an empty append in some term, and reports whether it was taken.
+func (l *Log) AppendAsLeaderOf(term uint64, to Peer) (bool, error) {
+	name, response := []byte(l.options.Name), new(raft.AppendEntriesResponse)
+	err := l.engine.Load().transport.AppendEntries(raft.ServerID(to.Name), raft.ServerAddress(to.Address), &raft.AppendEntriesRequest{
+		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: name, Addr: name}, Term: term, PrevLogEntry: 1, PrevLogTerm: 1,
+	}, response)
+	return response.Success, err
+}

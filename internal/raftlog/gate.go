@@ -23,24 +23,30 @@ var (
 // votes and acknowledgements that others count on. Each of those is known to the member that received it, so the
 // answers of all the others bound what this one may have forgotten:
 //
-//  1. Until all have answered, it takes no part in Raft. A voucher can stand in for one answer: see pact.go.
+//  1. Until all have answered, it takes no part in Raft. A voucher can stand in for an answer (pact.go), and one of
+//     five can be skipped (fence.go).
 //  2. It takes their highest term, and votes only in later ones.
 //  3. Until its own log is as far along as the best answer, it votes only for candidates that are, and never for itself.
+//
+// Of five, two may have forgotten, and then a third has the write. It may have got it only after it answered, from
+// the other that has forgotten. So an answer counts only if it was asked for when all who answer were already running.
 type gate struct {
 	self     string
 	settings []Peer
 
-	mu      sync.Mutex
-	answers map[string]Standing // Each was asked for after this process started. They stop changing at the pass.
-	waived  string              // The operator says that this one is gone for good.
-	term    uint64              // The highest term of the answers, from the pass on.
-	index   uint64              // The highest index of its own log and of the answers, from the pass on.
-	open    bool                // The log has reached the best answer. It never closes again.
-	starts  map[string]uint64   // For each other member that it has seen starting: where its own log ended then.
+	mu        sync.Mutex
+	answers   map[string]Standing // Each was asked for after this process started. They stop changing at the pass.
+	processes map[string]uint64   // The last that answered under each name, since it chose whom to skip.
+	skipped   string
+	waived    []string          // The operator says that these are gone for good.
+	term      uint64            // The highest term of the answers, from the pass on.
+	index     uint64            // The highest index of its own log and of the answers, from the pass on.
+	open      bool              // The log has reached the best answer. It never closes again.
+	starts    map[string]uint64 // For each other member that it has seen starting: where its own log ended then.
 }
 
 func newGate(self string, settings []Peer) *gate {
-	return &gate{self: self, settings: settings, answers: map[string]Standing{}, starts: map[string]uint64{}}
+	return &gate{self: self, settings: settings, answers: map[string]Standing{}, processes: map[string]uint64{}, starts: map[string]uint64{}}
 }
 
 // others returns whom to ask: every member that the settings, the disk or an answer names, unless its removal is known
@@ -58,7 +64,7 @@ func (g *gate) othersLocked(own Standing) []Peer {
 			known = append(known, a)
 		}
 	}
-	skip, named := map[string]bool{g.self: true, g.waived: true}, slices.Clone(g.settings)
+	skip, named := map[string]bool{g.self: true}, slices.Clone(g.settings)
 	for _, s := range known {
 		for _, name := range s.Removed {
 			skip[name] = true
@@ -70,19 +76,83 @@ func (g *gate) othersLocked(own Standing) []Peer {
 	return slices.DeleteFunc(named, func(p Peer) bool {
 		seen := skip[p.Name]
 		skip[p.Name] = true
-		return seen
+		return seen || slices.Contains(g.waived, p.Name)
 	})
 }
 
-func (g *gate) hear(answers map[string]Standing) {
+// hear takes a round of answers. If one is from a process that it has not met, it drops them all, and says to ask again.
+func (g *gate) hear(answers map[string]Standing) (again bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	for name, a := range answers {
+		again = again || g.processes[name] != a.Process
+		g.processes[name] = a.Process
+	}
+	if again {
+		clear(g.answers)
+		return true
+	}
 	maps.Copy(g.answers, answers)
 	for _, a := range answers {
-		if _, answered := g.answers[a.Holds.Absent]; !answered && a.Holds.Keeper == g.self && a.Voucher != nil {
-			g.answers[a.Holds.Absent] = Standing{Name: a.Holds.Absent, Cluster: a.Cluster, Term: a.Voucher.Term, Last: a.Voucher.Last}
+		for _, absent := range a.Holds.Absent.all() {
+			if _, answered := g.answers[absent]; !answered && a.Holds.Keeper == g.self && a.Voucher != nil {
+				g.answers[absent] = Standing{Name: absent, Cluster: a.Cluster, Term: a.Voucher.Term, Last: a.Voucher.Last, Phase: vouchedFor}
+			}
 		}
 	}
+	return false
+}
+
+// vouchedFor is the phase of an answer that a voucher stands in for.
+const vouchedFor Phase = "vouched-for"
+
+// mayTrustVouchersLocked refuses them while another member may have forgotten too. It could have shared a write with this
+// one and an absent one after the pledge.
+func (g *gate) mayTrustVouchersLocked() error {
+	answers := slices.Collect(maps.Values(g.answers))
+	vouched := count(answers, func(a Standing) bool { return a.Phase == vouchedFor })
+	for _, a := range answers {
+		if vouched > 0 && len(answers)-vouched > 1 && a.Phase != vouchedFor && !a.settled() {
+			return fmt.Errorf("%s is %s too, so the members that are absent must answer", a.Name, a.Phase)
+		}
+	}
+	return nil
+}
+
+// chooseSkipped settles whose answer to do without. If that changes, it says to ask again: the others must put up their fences first.
+func (g *gate) chooseSkipped(own Standing) (again bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	was := g.skipped
+	g.skipped = g.skippableLocked(own)
+	if g.skipped == was || g.skipped == "" {
+		return false
+	}
+	clear(g.answers)
+	clear(g.processes)
+	return true
+}
+
+func (g *gate) skippableLocked(own Standing) string {
+	silent := slices.DeleteFunc(g.othersLocked(own), func(p Peer) bool { return g.answers[p.Name].Name != "" })
+	if len(silent) != 1 || len(g.answers) != MaxMembers-2 {
+		return ""
+	}
+	name := silent[0].Name
+	five := append(slices.Collect(maps.Keys(g.answers)), g.self, name)
+	for _, a := range g.answers {
+		// A fence would depose a leader that only this member can't reach.
+		if !a.settled() || count(five, a.Votes) < MaxMembers || a.InTouch() && a.Leader == name {
+			return ""
+		}
+	}
+	return name
+}
+
+func (g *gate) skips() string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.skipped
 }
 
 func (g *gate) heard() map[string]Standing {
@@ -103,6 +173,7 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 	for _, p := range g.othersLocked(own) {
 		a, answered := g.answers[p.Name]
 		switch {
+		case !answered && p.Name == g.skipped:
 		case !answered:
 			missing = append(missing, p.String())
 		case cluster == 0:
@@ -117,12 +188,16 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 		term = max(term, a.Term)
 	}
 	if len(missing) > 0 {
+		whom := "all the others"
+		if len(g.settings) == MaxMembers {
+			whom += ", or from three that are up to date"
+		}
 		return 0, 0, advisedError{
-			fmt.Errorf("no answer from %s: a starting member must hear from all the others", strings.Join(missing, " and ")),
+			fmt.Errorf("no answer from %s: a starting member must hear from %s", strings.Join(missing, " and "), whom),
 			"; if one is gone for good, see `sublet ledger remove --help`",
 		}
 	}
-	if err := g.mayCopyLocked(own); err != nil {
+	if err := errors.Join(g.mayTrustVouchersLocked(), g.mayCopyLocked(own)); err != nil {
 		return 0, 0, err
 	}
 	if cluster == 0 {
@@ -136,16 +211,20 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 	return cluster, term, nil
 }
 
-// mayCopyLocked leaves it to a person when two copies are gone, since the third may lack the last writes.
+// mayCopyLocked leaves it to a person when a quorum's copies are gone, since the rest may lack the last writes.
 func (g *gate) mayCopyLocked(own Standing) error {
 	if !own.SetAside || own.Last != (Position{}) {
 		return nil
 	}
-	for _, p := range g.othersLocked(own) {
-		if a := g.answers[p.Name]; a.Last == (Position{}) || a.Phase == CatchingUp {
-			return fmt.Errorf("its copy was damaged, and %s has no whole one either; to go on with what is left, which may lack "+
-				"the last writes, move the folder %s* out of this member's data folder and restart it", p.Name, asidePrefix)
-		}
+	others := g.othersLocked(own)
+	spare := max(1, len(others)/2)
+	lacking := slices.DeleteFunc(others, func(p Peer) bool {
+		a := g.answers[p.Name]
+		return a.Last != (Position{}) && a.Phase != CatchingUp
+	})
+	if len(lacking) >= spare {
+		return fmt.Errorf("its copy was damaged, and %s has no whole one either; to go on with what is left, which may lack "+
+			"the last writes, move the folder %s* out of this member's data folder and restart it", lacking[0].Name, asidePrefix)
 	}
 	return nil
 }
@@ -168,9 +247,12 @@ func (g *gate) cold(applied uint64, seats func() []Seat) bool {
 		}
 	}
 	g.mu.Unlock()
-	return own || len(started) > 0 && !slices.ContainsFunc(seats(), func(s Seat) bool {
-		return s.Voter && s.Peer.Name != g.self && s.Peer.Name != waived && !started[s.Peer.Name]
-	})
+	if own || len(started) == 0 {
+		return own
+	}
+	cluster := Standing{Seats: seats()}
+	doubtful := count(cluster.Voters(), func(p Peer) bool { return started[p.Name] || slices.Contains(waived, p.Name) })
+	return doubtful >= min(cluster.Quorum(), len(cluster.Voters())-1)
 }
 
 func saysRemoved(own Standing, answers map[string]Standing) bool {
@@ -182,17 +264,18 @@ func saysRemoved(own Standing, answers map[string]Standing) bool {
 	return slices.Contains(own.Removed, own.Name)
 }
 
-// waive stops waiting for a member's answer, and for a log as long as its own. Only one may be waived: with two of
-// three gone, nothing says that the last has every write.
+// waive stops waiting for a member's answer, and for a log as long as its own. Only the last one of three stays waived, or
+// the last two of five: with a quorum gone, nothing says that the rest have every write.
 func (g *gate) waive(name string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.waived = name
+	g.waived = slices.Concat([]string{name}, g.waived)
+	g.waived = g.waived[:min(len(g.waived), max(1, len(g.settings)/2))]
 }
 
 func (g *gate) bestLocked() (best Position) {
 	for name, a := range g.answers {
-		if name != g.waived {
+		if !slices.Contains(g.waived, name) {
 			best = best.later(a.Last)
 		}
 	}

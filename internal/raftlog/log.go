@@ -1,6 +1,6 @@
-// Package raftlog replicates a log over one or three members, with hashicorp/raft.
+// Package raftlog replicates a log over one, three or five members, with hashicorp/raft.
 //
-// It adds what the library leaves out: a gate that makes an old or empty disk harmless (gate.go and pact.go), checksums and a
+// It adds what the library leaves out: a gate that makes an old or empty disk harmless (gate.go, fence.go and pact.go), checksums and a
 // safe stop (disk.go), appends that wait for an absent peer (transport.go), an election within moments of a
 // leader's death (succession.go), and a lead that goes to whoever can commit in time (progress.go).
 // It knows nothing of what the entries mean.
@@ -12,8 +12,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,7 +51,7 @@ type Options struct {
 	Name string
 	Zone string // Where it runs. Only people go by it.
 	Dir  string
-	// Members lists one or three, this one included. An empty disk learns its peers here, and these addresses
+	// Members lists one, three or five, this one included. An empty disk learns its peers here, and these addresses
 	// override those in the log.
 	Members     []Peer
 	Credentials *pki.Credentials
@@ -65,6 +68,8 @@ type Options struct {
 	MaxAppend int
 	// KeepForJoiner, if set, returns how many bytes of log are worth keeping for a member that installs a snapshot.
 	KeepForJoiner func() int64
+	// AddsMembers has a leader bring in each of its Members that has no vote. Without it, only [Log.Add] does.
+	AddsMembers bool
 	// Readiness, if set, says whether the member's owner could use the lead now. It must not wait.
 	Readiness func() Readiness
 }
@@ -95,6 +100,7 @@ func (o Options) WithDefaults() Options {
 // Log is one member's part in the replicated log. It is safe for concurrent use.
 type Log struct {
 	options  Options
+	process  uint64
 	disk     *disk
 	gate     *gate
 	pacts    *pacts
@@ -143,7 +149,7 @@ func Open(options Options, machine Machine) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{
-		options: options, gate: newGate(options.Name, options.Members), pacts: newPacts(options.Name),
+		options: options, process: rand.Uint64() | 1, gate: newGate(options.Name, options.Members), pacts: newPacts(options.Name),
 		accepted: make(chan net.Conn), founding: make(chan func()), changing: semaphore.NewWeighted(1),
 	}
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
@@ -192,6 +198,9 @@ func (l *Log) run() error {
 	l.workers.Go(func() { l.probeLinks(large) })
 	l.workers.Go(func() { l.compact(e) })
 	l.workers.Go(l.keepPacts)
+	if l.options.AddsMembers {
+		l.workers.Go(l.addListedMembers)
+	}
 	l.workers.Go(func() {
 		for l.sleep(compactEvery) {
 			l.disk.shedPages()
@@ -212,8 +221,7 @@ func (l *Log) run() error {
 func (l *Log) passGate() error {
 	remindAt := time.Now().Add(2 * time.Second)
 	for {
-		answers, errs := l.ask(l.gate.others(l.Standing()))
-		l.gate.hear(answers)
+		errs := l.askForGate()
 		cluster, term, err := l.gate.pass(l.Standing())
 		if err == nil {
 			l.pacts.takeUp(l.gate.heard())
@@ -238,6 +246,23 @@ func (l *Log) passGate() error {
 			return l.Err()
 		}
 	}
+}
+
+// askForGate asks everyone once, and those who answer again for as long as the gate wants that.
+func (l *Log) askForGate() map[string]error {
+	peers, failures := l.gate.others(l.Standing()), map[string]error{}
+	for again := true; again && l.Err() == nil; {
+		skips := l.gate.skips()
+		if skips != "" {
+			l.pacts.fence(skips, termUnknown)
+		}
+		answers, errs := l.askWith(plain, greeting{Skips: skips}, peers, greetTimeout)
+		l.pacts.takeUpFences(answers)
+		again = l.gate.hear(answers) || l.gate.chooseSkipped(l.Standing())
+		peers = slices.DeleteFunc(peers, func(p Peer) bool { return errs[p.Name] != nil })
+		maps.Copy(failures, errs)
+	}
+	return failures
 }
 
 func (l *Log) startEngine() (*engine, error) {
@@ -282,7 +307,7 @@ func (l *Log) Standing() Standing {
 	pacts := l.pacts.standing() // First, so that the position beside a pledge is from after it.
 	s := l.disk.standing()
 	s.Name, s.Reads, s.Pacts, s.SetAside = l.options.Name, l.options.Reads, pacts, l.setAside
-	s.Zone = l.options.Zone
+	s.Zone, s.Process = l.options.Zone, l.process
 	e := l.engine.Load()
 	if e == nil {
 		s.Phase, s.Waiting = Starting, *l.waiting.Load()
@@ -310,6 +335,9 @@ func (l *Log) describe(e *engine, s *Standing) {
 		s.Phase, s.Waiting = CatchingUp, "its log is behind that of another member, and it needs a leader to copy from"
 	case !s.Votes(s.Name):
 		s.Phase, s.Waiting = Following, "it has no vote until `sublet ledger add` finishes"
+		if l.options.AddsMembers {
+			s.Waiting = "it has no vote until it has caught up with a leader whose settings name it"
+		}
 	default:
 		s.Phase = Following
 	}

@@ -42,15 +42,14 @@ func (l *Log) Remove(ctx context.Context, name string) error {
 		return nil
 	case !seated:
 		return fmt.Errorf("%q is not a member", name)
-	case seat.Voter && len(own.Voters()) < MaxMembers:
+	case seat.Voter && own.Spare() == 0:
 		return fmt.Errorf("removing %s would leave fewer than two voters: add a member first", name)
 	}
-	// The two that stay become the only quorum, so both must be there.
 	answers, _ := l.ask(own.Voters())
-	for _, p := range own.Voters() {
-		if seat.Voter && p.Name != name && p.Name != own.Name && !answers[p.Name].Current(own) {
-			return fmt.Errorf("%s is %w, and the ledger would stop without it", p.Name, ErrLagging)
-		}
+	staying := len(own.Voters()) - 1
+	lagging := slices.DeleteFunc(own.Voters(), func(p Peer) bool { return p.Name == name || p.Name == own.Name || answers[p.Name].Current(own) })
+	if seat.Voter && 2*len(lagging) >= staying {
+		return fmt.Errorf("%s is %w, and the ledger would stop without it", lagging[0].Name, ErrLagging)
 	}
 	return l.await(ctx, func(e *engine) raft.Future { return e.RemoveServer(raft.ServerID(name), 0, enqueueTimeout) })
 }
@@ -125,7 +124,7 @@ func (l *Log) checkNewcomer(own Standing, p Peer) error {
 	case seat.Voter:
 		return nil
 	case !seated && len(own.Seats) >= MaxMembers:
-		return errors.New("the cluster has three members: remove one first")
+		return errors.New("the cluster has five members: remove one first")
 	}
 	if err := own.AddressFree(p, ""); err != nil {
 		return err
@@ -137,7 +136,37 @@ func (l *Log) checkNewcomer(own Standing, p Peer) error {
 	if cluster := answers[p.Name].Cluster; cluster != 0 && cluster != own.Cluster {
 		return fmt.Errorf("%s belongs to another cluster, %016x", p.Name, uint64(cluster))
 	}
+	return l.checkVoters(own)
+}
+
+// checkVoters lets a cluster grow past three only while all answer, and know the restart rule for five.
+func (l *Log) checkVoters(own Standing) error {
+	if own.Spare() == 0 {
+		return nil
+	}
+	answers, errs := l.ask(own.Voters())
+	for _, p := range own.Voters() {
+		switch a, answered := answers[p.Name]; {
+		case errs[p.Name] != nil:
+			return fmt.Errorf("%s is %w: start it, or remove it first", p.Name, ErrLagging)
+		case answered && a.Process == 0:
+			return fmt.Errorf("%s is of a release that allows only three members: upgrade it first", p.Name)
+		}
+	}
 	return nil
+}
+
+// addListedMembers is for [Options.AddsMembers].
+func (l *Log) addListedMembers() {
+	for l.sleep(lookEvery) {
+		for _, p := range l.options.Members {
+			if own := l.Standing(); own.Phase != Leading || own.Votes(p.Name) {
+				continue
+			}
+			err := l.Add(l.ctx, p)
+			l.options.Logger.Info("adding a member", "name", p.Name, "error", err)
+		}
+	}
 }
 
 // StepDown hands the lead to the fittest member that is up to date, and no less ready than this one.

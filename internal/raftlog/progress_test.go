@@ -8,10 +8,12 @@ import (
 
 	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/ledger/member/membertest"
+	"sublet.example/sublet/internal/pki"
 )
 
 func awaitProblem(c *membertest.Cluster, want string) {
-	c.Await("the status to say "+want, func() bool { return strings.Contains(fmt.Sprint(c.Status().Problems()), want) })
+	viewer := c.Client(pki.Viewer)
+	c.Await("the status to say "+want, func() bool { return strings.Contains(fmt.Sprint(viewer.Status(c.Context()).Problems()), want) })
 }
 
 func TestALeaderWhoseLargePacketsAreLostGivesWay(t *testing.T) {

@@ -121,10 +121,10 @@ func TestAStartingMemberHearsFromAllTheOthers(t *testing.T) {
 	w.Check()
 }
 
-func TestThereIsNoClusterOfFive(t *testing.T) {
-	c := membertest.New(t, "a", "b", "c", "d", "e")
+func TestThereIsNoClusterOfSeven(t *testing.T) {
+	c := membertest.New(t, "a", "b", "c", "d", "e", "f", "g")
 	if _, err := member.Found(c.Dir("a"), "a", c.Peers()); err == nil || c.TryStart("a") == nil {
-		t.Error("five members were accepted")
+		t.Error("seven members were accepted")
 	}
 }
 

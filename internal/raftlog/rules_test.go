@@ -217,3 +217,26 @@ func FuzzAnswer(f *testing.F) {
 		}
 	})
 }
+
+func TestTheGateCountsNoAnswerFromBeforeAnotherMembersStart(t *testing.T) {
+	g, own := newGate("a", three), Standing{Name: "a"}
+	b, c := map[string]Standing{"b": {Cluster: 9, Process: 1}}, map[string]Standing{"c": {Cluster: 9, Process: 2}}
+	for i, answer := range []map[string]Standing{b, b, c, c, b} {
+		g.hear(answer)
+		if _, _, err := g.pass(own); (err == nil) != (i == 4) {
+			t.Errorf("after answer %d it says %v", i, err)
+		}
+	}
+}
+
+func TestAVoucherForTwoOfFiveCountsOnlyWhileTheOtherTwoAreUpToDate(t *testing.T) {
+	five := append(slices.Clone(three), Peer{"d", "d.test:1"}, Peer{"e", "e.test:1"})
+	pact := Pacts{Holds: Pact{1, "b", "a", "d,e"}, Voucher: new(Voucher)}
+	for _, phase := range []Phase{Starting, CatchingUp, Following} {
+		g := newGate("a", five)
+		g.hear(map[string]Standing{"b": {Name: "b", Cluster: 9, Phase: Following, Pacts: pact}, "c": {Name: "c", Cluster: 9, Phase: phase}})
+		if _, _, err := g.pass(Standing{Name: "a"}); (err == nil) != (phase == Following) {
+			t.Errorf("while c is %s it says %v", phase, err)
+		}
+	}
+}

@@ -15,9 +15,8 @@ import (
 	"sublet.example/sublet/grant"
 )
 
-// MaxMembers bounds a cluster. The restart rule relies on every quorum that a member was part of holding someone
-// whom it asks; it asks everyone, so with more members each restart would wait for more machines.
-const MaxMembers = 3
+// MaxMembers bounds a cluster. The restart rule has been checked for no more.
+const MaxMembers = 5
 
 // Peer is one member of the ledger.
 type Peer struct {
@@ -55,8 +54,8 @@ func (p Peer) Validate() error {
 
 // ValidateMembers checks a member's settings: its own name, and the list that it is in.
 func ValidateMembers(self string, members []Peer) error {
-	if len(members) != 1 && len(members) != MaxMembers {
-		return fmt.Errorf("members: want one or three, got %d", len(members))
+	if len(members)%2 == 0 || len(members) > MaxMembers {
+		return fmt.Errorf("members: want one, three or five, got %d", len(members))
 	}
 	var errs []error
 	for i, p := range members {
@@ -109,6 +108,7 @@ type Seat struct {
 type Standing struct {
 	Name     string
 	Zone     string          `json:",omitzero"`
+	Process  uint64          `json:",omitzero"` // Drawn at each start.
 	Cluster  grant.ClusterID // Zero on an empty disk.
 	Term     uint64
 	Last     Position
@@ -168,6 +168,12 @@ func (s Standing) Voters() []Peer {
 
 // Quorum returns how many voters make a majority.
 func (s Standing) Quorum() int { return len(s.Voters())/2 + 1 }
+
+// Spare returns how many voters a quorum can do without.
+func (s Standing) Spare() int { return len(s.Voters()) - s.Quorum() }
+
+// settled reports whether its log has all that an earlier process of its own may have acknowledged.
+func (s Standing) settled() bool { return s.Phase == Following || s.Phase == Leading }
 
 // fellowVoters returns the answers of the voters that would deal with this member.
 func (s Standing) fellowVoters(answers map[string]Standing) (voters []Standing) {

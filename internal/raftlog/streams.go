@@ -36,6 +36,7 @@ type greeting struct {
 	Replicate bool
 	Starting  bool   // It has yet to pass its gate.
 	Address   string `json:",omitzero"` // Its own, as its settings have it.
+	Skips     string `json:",omitzero"` // It means to pass its gate without this member: see fence.go.
 	Large     bool   `json:",omitzero"` // It is padded to fill a packet, and so is its answer.
 }
 
@@ -137,6 +138,9 @@ func (l *Log) Serve(conn *tls.Conn) {
 
 func (l *Log) answer(hello greeting) Standing {
 	l.pacts.heardFrom(hello.From)
+	if validName.MatchString(hello.Skips) {
+		l.pacts.fence(hello.Skips, termUnknown)
+	}
 	own := l.Standing()
 	if hello.Starting {
 		l.gate.sawStart(hello.From, own)

@@ -87,9 +87,7 @@ func succeeds(own Standing, answers map[string]Standing, patience time.Duration)
 	if !own.Votes(own.Name) || own.Silence < patience || slices.ContainsFunc(voters, func(v Standing) bool { return v.working() || v.Term > own.Term }) {
 		return false
 	}
-	isQuorum := func(holds func(Standing) bool) bool {
-		return len(slices.DeleteFunc(slices.Clone(voters), func(v Standing) bool { return !holds(v) })) >= own.Quorum()
-	}
+	isQuorum := func(holds func(Standing) bool) bool { return count(voters, holds) >= own.Quorum() }
 	electable := slices.DeleteFunc(slices.Clone(voters), func(c Standing) bool {
 		return c.Phase != Following || !isQuorum(func(v Standing) bool { return v.Last.compare(c.Last) <= 0 })
 	})

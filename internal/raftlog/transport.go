@@ -73,6 +73,7 @@ func (t *transport) run() {
 			switch snapshot, _ := rpc.Command.(*raft.InstallSnapshotRequest); {
 			case snapshot != nil && t.log.disk.holds(Position{snapshot.LastLogTerm, snapshot.LastLogIndex}):
 				go t.skipSnapshot(rpc, snapshot)
+			case t.refuseIfFenced(rpc):
 			case t.allowed(rpc.Command):
 				t.deliver(rpc)
 			default:

@@ -48,7 +48,7 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 	asked.Go(func() { missing, uncounted = s.countMissing(asking) })
 	response := s.fleetStatus(ctx)
 	asked.Wait()
-	response.Members, response.LedgerProblems = apipb.Each(members, memberTo), slices.Concat(members.Problems(), response.GetLedgerProblems())
+	response.Members, response.LedgerProblems = membersTo(members), slices.Concat(members.Problems(), response.GetLedgerProblems())
 	if uncounted == nil {
 		response.MissingNodes, response.MissingCordoned, response.FirstMissing = new(uint32(missing.all)), uint32(missing.cordoned), missing.first
 	}
@@ -216,8 +216,18 @@ func addTotals(sum, t *pb.Totals) {
 	}
 }
 
+func membersTo(status member.Status) []*pb.MemberStatus {
+	members := apipb.Each(status, memberTo)
+	for _, loss := range status.ZoneLosses() {
+		for _, m := range members {
+			m.ZoneNeeded = m.GetZoneNeeded() || m.GetZone() == loss.Zone && loss.Stops()
+		}
+	}
+	return members
+}
+
 func memberTo(r member.Report) *pb.MemberStatus {
-	m := &pb.MemberStatus{Name: r.Peer.Name, Address: r.Peer.Address, Phase: "unreachable", Problem: r.Error}
+	m := &pb.MemberStatus{Name: r.Peer.Name, Address: r.Peer.Address, Zone: r.Standing.Zone, Phase: "unreachable", Problem: r.Error}
 	if s := r.Standing; r.Error == "" {
 		m.Phase, m.Problem, m.Term, m.Applied, m.SyncTime = string(s.Phase), s.Waiting, s.Term, s.Applied, durationpb.New(s.SyncTime)
 	}

@@ -30,7 +30,6 @@ type brokerCmd struct {
 	bucket.Flags
 	leaseBound
 
-	Zone      string        `placeholder:"NAME" help:"Its zone. Agents prefer a broker in their own, and keep a spare in another."`
 	NoMember  bool          `help:"Be a broker only, with no disk."`
 	Listen    string        `default:":7400" placeholder:"HOST:PORT" help:"Where to serve agents and the API (default: ${default})."`
 	Advertise string        `placeholder:"HOST:PORT" help:"Where others reach that port (default: the host of --listen, or of its member, or the machine's name)."`

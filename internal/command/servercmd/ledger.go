@@ -80,6 +80,7 @@ func (c ledgerCaller) call(ctx context.Context, do func(context.Context, *member
 // memberFlags are the flags of a command that runs a member.
 type memberFlags struct {
 	ledgerFolder
+	Zone         string `placeholder:"NAME" help:"Its zone. Status says what the loss of each would cost, and agents prefer a broker in their own."`
 	LedgerListen string `placeholder:"HOST:PORT" help:"Where the member listens (default: the port of its address, on every interface)."`
 	Metrics      string `default:"127.0.0.1:7409" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz; off loopback, to viewers over TLS (default: ${default})."`
 }
@@ -98,7 +99,7 @@ func (f memberFlags) start(self member.Peer, credentials *pki.Credentials, log *
 		return nil, badInput(fmt.Errorf("--ledger-listen: %w", err))
 	}
 	log.Info("serving the ledger", "member", self.Name, "address", listener.Addr(), "data", f.Data)
-	return member.Start(listener, member.Options{Name: self.Name, Dir: f.Data, Members: f.Members, Credentials: credentials, Logger: log})
+	return member.Start(listener, member.Options{Name: self.Name, Zone: f.Zone, Dir: f.Data, Members: f.Members, Credentials: credentials, Logger: log})
 }
 
 type ledgerServeCmd struct {
@@ -166,31 +167,42 @@ func (c *ledgerStepDownCmd) Run(ctx context.Context) error {
 	})
 }
 
-type ledgerRemoveCmd struct {
+// ledgerRemoval holds the flags of a command that removes members.
+type ledgerRemoval struct {
 	ledgerCaller
-	Member string `arg:"" help:"The member to remove. Its name can never be used again."`
-	Gone   bool   `env:"-" help:"It is gone for good: let members that are starting go on without its answer."`
+	Gone bool `env:"-" help:"It is gone for good: let members that are starting go on without its answer."`
 }
 
-func (*ledgerRemoveCmd) Help() string {
-	return "A starting member waits for both others, because its own disk may be old or empty. If one never comes back, " +
-		"--gone ends the wait on your word. That loses nothing if the other two kept their disks. If one of them was wiped " +
-		"or rolled back, writes that only it and the gone member held are lost, and a container may be started twice."
+func (*ledgerRemoval) Help() string {
+	return "A starting member waits for the others, because its own disk may be old or empty. If one never comes back, " +
+		"--gone ends the wait on your word. That loses nothing if the others kept their disks. If one of them was wiped " +
+		"or rolled back, writes that only it and those that are gone held are lost, and a container may be started twice."
+}
+
+func (c *ledgerRemoval) waive(ctx context.Context, client *member.Client, names ...string) error {
+	if !c.Gone {
+		return nil
+	}
+	return client.GoOnWithout(ctx, names...)
+}
+
+type ledgerRemoveCmd struct {
+	ledgerRemoval
+	Member []string `arg:"" help:"The member to remove, or two of five. A name can never be used again."`
 }
 
 func (c *ledgerRemoveCmd) Run(ctx context.Context) error {
 	return c.call(ctx, func(ctx context.Context, client *member.Client) error {
-		return c.remove(ctx, client, func() error { return client.Remove(ctx, c.Member) })
-	})
-}
-
-func (c *ledgerRemoveCmd) remove(ctx context.Context, client *member.Client, order func() error) error {
-	if c.Gone {
-		if err := client.GoOnWithout(ctx, c.Member); err != nil {
+		if err := c.waive(ctx, client, c.Member...); err != nil {
 			return err
 		}
-	}
-	return say(order(), "Removed %s.", c.Member)
+		for _, name := range c.Member {
+			if err := say(client.Remove(ctx, name), "Removed %s.", name); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 type ledgerAddCmd struct {
@@ -205,18 +217,17 @@ func (c *ledgerAddCmd) add(ctx context.Context, client *member.Client) error {
 }
 
 type ledgerReplaceCmd struct {
-	Old ledgerRemoveCmd `embed:""`
-	New member.Peer     `arg:"" help:"The new member, as NAME=HOST:PORT. Start it first, with an empty folder."`
+	ledgerRemoval
+	Member string      `arg:"" help:"The member to remove. Its name can never be used again."`
+	New    member.Peer `arg:"" help:"The new member, as NAME=HOST:PORT. Start it first, with an empty folder."`
 }
 
-func (c *ledgerReplaceCmd) Help() string { return c.Old.Help() }
-
 func (c *ledgerReplaceCmd) Run(ctx context.Context) error {
-	if c.New.Name == c.Old.Member {
+	if c.New.Name == c.Member {
 		return badInput(errors.New("the new member needs a new name; to give a member a new disk, just start it on an empty folder"))
 	}
 	// The ledger has no member to spare between the two steps, so make sure first that the second can follow.
-	newcomer := c.Old.ledgerCaller
+	newcomer := c.ledgerCaller
 	newcomer.Members, newcomer.Timeout = []member.Peer{c.New}, min(newcomer.Timeout, 5*time.Second)
 	var asked member.Status
 	if err := newcomer.call(ctx, func(ctx context.Context, client *member.Client) error {
@@ -224,11 +235,14 @@ func (c *ledgerReplaceCmd) Run(ctx context.Context) error {
 	}); err != nil {
 		return fmt.Errorf("start the new member first; nothing was changed: %w", err)
 	}
-	return c.Old.call(ctx, func(ctx context.Context, client *member.Client) error {
-		if err := client.Status(ctx).MayReplace(c.Old.Member, c.New, asked); err != nil {
+	return c.call(ctx, func(ctx context.Context, client *member.Client) error {
+		if err := client.Status(ctx).MayReplace(c.Member, c.New, asked); err != nil {
 			return badInput(fmt.Errorf("%w; nothing was changed", err))
 		}
-		if err := c.Old.remove(ctx, client, func() error { return client.RemoveFor(ctx, c.Old.Member, c.New) }); err != nil {
+		if err := c.waive(ctx, client, c.Member); err != nil {
+			return err
+		}
+		if err := say(client.RemoveFor(ctx, c.Member, c.New), "Removed %s.", c.Member); err != nil {
 			return err
 		}
 		return (&ledgerAddCmd{New: c.New}).add(ctx, client)

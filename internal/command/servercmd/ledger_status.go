@@ -3,13 +3,16 @@ package servercmd
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/ops/terminal"
+	"sublet.example/sublet/internal/raftlog"
 )
 
 type ledgerStatusCmd struct {
@@ -23,6 +26,7 @@ const noAnswer = "no-answer"
 type memberRow struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	Zone    string `json:"zone,omitzero"`
 	State   string `json:"state"`
 	Cluster string `json:"cluster"`
 	Term    uint64 `json:"term"`
@@ -41,7 +45,7 @@ func (c *ledgerStatusCmd) Run(ctx context.Context) error {
 		if c.JSON {
 			err = json.NewEncoder(os.Stdout).Encode(map[string]any{"members": rows, "problems": problems})
 		} else {
-			err = printMembers(os.Stdout, rows, problems)
+			err = printMembers(os.Stdout, rows, status.ZoneLosses(), problems)
 		}
 		if err == nil && len(problems) > 0 {
 			return exitError{Code: exitFailed}
@@ -54,7 +58,7 @@ func memberRows(status member.Status) []memberRow {
 	rows := make([]memberRow, len(status))
 	for i, r := range status {
 		s := r.Standing
-		rows[i] = memberRow{r.Peer.Name, r.Peer.Address, string(s.Phase), "-", s.Term, s.Last.Index, s.Applied}
+		rows[i] = memberRow{r.Peer.Name, r.Peer.Address, s.Zone, string(s.Phase), "-", s.Term, s.Last.Index, s.Applied}
 		if r.Error != "" {
 			rows[i].State = noAnswer
 		}
@@ -65,12 +69,15 @@ func memberRows(status member.Status) []memberRow {
 	return rows
 }
 
-func printMembers(w io.Writer, rows []memberRow, problems []string) error {
+func printMembers(w io.Writer, rows []memberRow, zones []raftlog.ZoneLoss, problems []string) error {
 	table := terminal.NewTable("NAME", "ADDRESS", "STATE", "CLUSTER", "TERM", "LOG", "APPLIED")
 	for _, r := range rows {
 		table.Row(r.Name, r.Address, r.State, r.Cluster, r.Term, r.Log, r.Applied)
 	}
 	err := table.Print(w)
+	for _, loss := range zones {
+		terminal.Line(w, "- %s", loss)
+	}
 	for _, problem := range problems {
 		terminal.Line(w, "! %s", problem)
 	}
@@ -79,20 +86,31 @@ func printMembers(w io.Writer, rows []memberRow, problems []string) error {
 
 type ledgerOkToStopCmd struct {
 	ledgerCaller
-	Member string `arg:"" help:"The member that you mean to stop."`
-	Wait   bool   `env:"-" help:"Wait until it is, for up to --timeout."`
+	Member []string `arg:"" optional:"" help:"The members that you mean to stop."`
+	InZone string   `env:"-" placeholder:"NAME" help:"You mean to stop every member in this zone."`
+	Wait   bool     `env:"-" help:"Wait until it is, for up to --timeout."`
 }
 
 func (c *ledgerOkToStopCmd) Run(ctx context.Context) error {
+	if (len(c.Member) == 0) == (c.InZone == "") {
+		return badInput(errors.New("name either members, or a zone with --in-zone"))
+	}
 	return c.call(ctx, func(ctx context.Context, client *member.Client) error {
-		status := client.Status(ctx)
-		if err := status.Has(c.Member); err != nil {
+		status, names := client.Status(ctx), c.Member
+		if c.InZone != "" {
+			names = status.InZone(c.InZone)
+		}
+		if len(names) == 0 {
+			return badInput(fmt.Errorf("--in-zone: no member that answers was started with --zone %q", c.InZone))
+		}
+		if err := status.Has(names...); err != nil {
 			return badInput(err)
 		}
-		err := status.OKToStop(c.Member)
+		check := func(s member.Status) error { return s.OKToStop(names...) }
+		err := check(status)
 		if err != nil && c.Wait {
-			err = client.Await(ctx, func(s member.Status) error { return s.OKToStop(c.Member) })
+			err = client.Await(ctx, check)
 		}
-		return say(err, "It is OK to stop %s.", c.Member)
+		return say(err, "It is OK to stop %s.", strings.Join(names, " and "))
 	})
 }

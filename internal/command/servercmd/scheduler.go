@@ -27,8 +27,9 @@ type schedulerCmd struct {
 	Metrics string `default:"127.0.0.1:7419" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz; off loopback, to viewers over TLS (default: ${default})."`
 	Standby bool   `help:"Without --replicas: wait until --data is free and the pool's scheduler is dead, then take over."`
 
-	Replicas []raftlog.Peer `placeholder:"NAME=HOST:PORT" help:"The pool's three schedulers, this one included, which each keep a copy of the queue. Without it there is one copy."`
+	Replicas []raftlog.Peer `placeholder:"NAME=HOST:PORT" help:"The pool's three or five schedulers, this one included, which each keep a copy of the queue. Without it there is one copy."`
 	Name     string         `help:"Which of --replicas this is. The default is the name in its certificate."`
+	Zone     string         `placeholder:"NAME" help:"Its zone. 'sublet schedulers' says what the loss of each would cost."`
 }
 
 func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
@@ -43,6 +44,7 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 		Credentials: credentials,
 		Replicas:    c.Replicas,
 		Name:        cmp.Or(c.Name, credentials.Identity().Name),
+		Zone:        c.Zone,
 		Logger:      log,
 	}
 	if err := options.Check(); err != nil {

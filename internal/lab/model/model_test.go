@@ -48,6 +48,48 @@ func TestTheRestartRuleOverThreeTerms(t *testing.T) {
 	check(t, func(bug Bug) Model[RestartState] { return Restart{bug, *restarts > 0, 3, uint8(*restarts)} }, nil)
 }
 
+func TestAMemberOfFiveStartsWithoutOneAnswer(t *testing.T) {
+	check(t, func(bug Bug) Model[FiveState] { return Five{Bug: bug, Restarts: 2, Campaigns: 1, Skips: true} }, map[string]Bug{
+		"KeepsEarlyAnswers": KeepsEarlyAnswers, "SkipsTwo": SkipsTwo, "TrustsUnsettled": TrustsUnsettled,
+		"NoFence": NoFence, "FencesOneByOne": FencesOneByOne, "ForgetsTheFence": ForgetsTheFence,
+	})
+}
+
+func TestAPactStandsInForTwoOfFive(t *testing.T) {
+	check(t, func(bug Bug) Model[FiveState] {
+		return Five{Bug: bug, Restarts: 2, Campaigns: 1, Pacts: 1, ElectsFirst: true}
+	},
+		map[string]Bug{"VoucherIsEnough": VoucherIsEnough})
+}
+
+func TestFiveMembersElectOneLeaderInATerm(t *testing.T) {
+	check(t, func(bug Bug) Model[FiveState] {
+		return Five{Bug: bug, Restarts: 1, Campaigns: 2, Skips: true, OldDisks: true}
+	}, nil)
+}
+
+var wide = flag.Bool("wide", false, "search five members within wider bounds, which takes many minutes and gigabytes")
+
+func TestFiveMembersWithinWiderBounds(t *testing.T) {
+	if !*wide {
+		t.Skip("it needs -wide")
+	}
+	for name, model := range map[string]Five{
+		"OldDisks":       {Restarts: 2, Campaigns: 1, Skips: true, OldDisks: true},
+		"ThreeRestarts":  {Restarts: 3, Campaigns: 1, Skips: true},
+		"TwoCampaigns":   {Restarts: 2, Campaigns: 2, Skips: true},
+		"PactsAndFences": {Restarts: 2, Campaigns: 1, Pacts: 1, Skips: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := Sweep(model)
+			if t.Logf("%d states", result.States); result.Wrong != "" {
+				t.Error(result.Wrong)
+			}
+		})
+	}
+}
+
 func TestAContainersLife(t *testing.T) {
 	check(t, func(bug Bug) Model[ContainersState] { return Containers{bug, 3} }, map[string]Bug{
 		"RefusesUnrecorded": RefusesUnrecorded, "LastRecordWins": LastRecordWins, "StateBeforeEpoch": StateBeforeEpoch,

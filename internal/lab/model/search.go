@@ -1,10 +1,13 @@
-// Package model checks Sublet's rules, by visiting every state of three small models of them.
+// Package model checks Sublet's rules, by visiting every state of small models of them.
 //
 // The models share no code with the product: they say that the rules are enough, and the product's own tests say that
 // it follows them. Each takes a [Bug], which removes one rule, to show that the search can tell the difference.
 package model
 
-import "slices"
+import (
+	"hash/maphash"
+	"slices"
+)
 
 // Bug names a rule to leave out. The empty Bug leaves them all in.
 type Bug string
@@ -50,6 +53,27 @@ func Search[S comparable](m Model[S]) Result {
 		}
 	}
 	return Result{States: len(states)}
+}
+
+// Sweep is Search for a model whose states don't fit in memory. It keeps only a 64-bit hash of each, so it gives no
+// trace, and among a billion states it takes two for one in about one run of 40.
+func Sweep[S comparable](m Model[S]) Result {
+	seed, seen := maphash.MakeSeed(), map[uint64]struct{}{}
+	for open := []S{m.Start()}; len(open) > 0; {
+		s, stuck := open[len(open)-1], true
+		open = open[:len(open)-1]
+		m.Next(s, func(_ string, _ int, next S) {
+			stuck = stuck && next == s
+			known := len(seen)
+			if seen[maphash.Comparable(seed, next)] = struct{}{}; len(seen) > known {
+				open = append(open, next)
+			}
+		})
+		if wrong := m.Wrong(s, stuck); wrong != "" {
+			return Result{States: len(seen), Wrong: wrong}
+		}
+	}
+	return Result{States: len(seen)}
 }
 
 func trace[S comparable](m Model[S], states []S, parents []int32, at int) (steps []Step) {

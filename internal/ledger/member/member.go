@@ -1,6 +1,6 @@
 // Package member runs the ledger on a replicated log, and is how brokers and operators reach it.
 //
-// A [Member] is one of the one or three processes that hold the ledger. A [Client] finds their leader, whether or
+// A [Member] is one of the one, three or five processes that hold the ledger. A [Client] finds their leader, whether or
 // not its own process is among them. Both speak mutual TLS on the members' own port.
 package member
 

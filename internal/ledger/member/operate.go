@@ -58,27 +58,32 @@ func (c *Client) Found(ctx context.Context) error {
 	return c.StepDown(ctx, "") // Nobody has that name, so this only waits for a commit.
 }
 
-// GoOnWithout tells the members that are running that the named one is gone for good. See [raftlog.Log.GoOnWithout].
-func (c *Client) GoOnWithout(ctx context.Context, name string) error {
+// GoOnWithout tells the members that are running that the named ones are gone for good. See [raftlog.Log.GoOnWithout].
+func (c *Client) GoOnWithout(ctx context.Context, names ...string) error {
 	status := c.Status(ctx)
-	if slices.ContainsFunc(status, func(r Report) bool { return slices.Contains(r.Standing.Removed, name) }) {
-		return nil // They wait for it no longer.
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { // They wait no longer for one that was removed.
+		return slices.ContainsFunc(status, func(r Report) bool { return slices.Contains(r.Standing.Removed, name) })
+	})
+	if len(names) == 0 {
+		return nil
 	}
-	if err := status.Has(name); err != nil {
+	if err := status.Has(names...); err != nil {
 		return err
 	}
+	if len(names) > max(1, (len(status)-1)/2) {
+		return errors.New("too few members are left to be sure of every write: see `sublet ledger backup --salvage`")
+	}
 	for _, r := range status {
-		if gone := r.Error != ""; gone != (r.Peer.Name == name) {
-			return fmt.Errorf("%s must be the only member that does not answer; see `sublet ledger status`", name)
+		if gone := r.Error != ""; gone != slices.Contains(names, r.Peer.Name) {
+			return fmt.Errorf("%s must be the only member that does not answer; see `sublet ledger status`", strings.Join(names, " or "))
 		}
 	}
 	_, remotes := c.view()
-	for _, r := range remotes {
-		if r.peer.Name == name {
-			continue
-		}
-		if _, err := r.admin.GoOnWithout(ctx, memberRequest(Peer{Name: name})); err != nil {
-			return fmt.Errorf("%s: %w", r.peer.Name, plain(err))
+	for _, r := range slices.DeleteFunc(remotes, func(r *remote) bool { return slices.Contains(names, r.peer.Name) }) {
+		for _, name := range names {
+			if _, err := r.admin.GoOnWithout(ctx, memberRequest(Peer{Name: name})); err != nil {
+				return fmt.Errorf("%s: %w", r.peer.Name, plain(err))
+			}
 		}
 	}
 	return nil

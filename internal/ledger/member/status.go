@@ -80,10 +80,12 @@ func (s Status) find(name string) *Report {
 	return nil
 }
 
-// Has returns an error unless the named member was asked.
-func (s Status) Has(name string) error {
-	if s.find(name) == nil {
-		return fmt.Errorf("%q is not a member", name)
+// Has returns an error unless the named members were asked.
+func (s Status) Has(names ...string) error {
+	for _, name := range names {
+		if s.find(name) == nil {
+			return fmt.Errorf("%q is not a member", name)
+		}
 	}
 	return nil
 }
@@ -135,8 +137,8 @@ func (s Status) Leader() (leader raftlog.Standing, ok bool) {
 	return leader, ok
 }
 
-// trouble says why a member can't be counted on now, or returns "". It need not reach the one that is leaving.
-func (s Status) trouble(name, leaving string) string {
+// trouble says why a member can't be counted on now, or returns "". It need not reach those that are leaving.
+func (s Status) trouble(name string, leaving ...string) string {
 	if err := s.Answers(name); err != nil {
 		return err.Error()
 	}
@@ -150,12 +152,12 @@ func (s Status) trouble(name, leaving string) string {
 	}
 	own := s.find(name).Standing
 	for _, other := range own.Unreached {
-		if other != leaving && s.Answers(other) == nil {
+		if !slices.Contains(leaving, other) && s.Answers(other) == nil {
 			return fmt.Sprintf("%s can't reach %s", name, other)
 		}
 	}
 	for _, other := range own.LosesLarge {
-		if other != leaving {
+		if !slices.Contains(leaving, other) {
 			return raftlog.LosesLargePackets(name, other)
 		}
 	}
@@ -169,7 +171,7 @@ func (s Status) trouble(name, leaving string) string {
 func (s Status) Problems() []string {
 	var problems []string
 	for _, r := range s {
-		if trouble := cmp.Or(s.trouble(r.Peer.Name, ""), r.Standing.Slowness(r.Peer.Name)); trouble != "" {
+		if trouble := cmp.Or(s.trouble(r.Peer.Name), r.Standing.Slowness(r.Peer.Name)); trouble != "" {
 			problems = append(problems, trouble)
 		}
 	}
@@ -181,13 +183,53 @@ func (s Status) Problems() []string {
 		return problems
 	case len(leader.Voters()) == 2:
 		return append(problems, "there are only two members, and the ledger stops if either does: add a third")
-	case len(problems) > 0 && s.vouchers() == 2:
+	case len(leader.Voters()) == 4 && len(s.troubles(leader)) == 0:
+		return append(problems, "there are four members, which can spare only one: add a fifth, or remove one")
+	case len(problems) == 0, len(s.troubles(leader)) < leader.Spare():
+		return problems
+	case s.vouchers() == 2 && len(leader.Voters()) <= 3:
 		return append(problems, "the ledger stops while another member is down. Either can restart, but not both at once")
-	case len(problems) > 0:
-		return append(problems, "DO NOT RESTART ANOTHER MEMBER: it would wait for an absent one, and the ledger would stop until then")
+	case s.vouchers() > 2:
+		return append(problems, "the ledger stops while another member is down. Any one can restart, but not two at once")
 	default:
-		return nil
+		return append(problems, "DO NOT RESTART ANOTHER MEMBER: it would wait for an absent one, and the ledger would stop until then")
 	}
+}
+
+// troubles returns that of each voter that has one, and is not leaving.
+func (s Status) troubles(leader raftlog.Standing, leaving ...string) (all []string) {
+	for _, p := range leader.Voters() {
+		if trouble := s.trouble(p.Name, leaving...); trouble != "" && !slices.Contains(leaving, p.Name) {
+			all = append(all, trouble)
+		}
+	}
+	return all
+}
+
+// InZone returns the names of the members that say they are in a zone.
+func (s Status) InZone(zone string) (names []string) {
+	for _, r := range s {
+		if r.Standing.Zone == zone {
+			names = append(names, r.Peer.Name)
+		}
+	}
+	return names
+}
+
+// ZoneLosses returns what the loss of each zone would cost now. With no leader there is nothing left to lose.
+func (s Status) ZoneLosses() []raftlog.ZoneLoss {
+	leader, _ := s.Leader()
+	var voters []raftlog.Site
+	for _, r := range s {
+		if own := r.Standing; leader.Votes(r.Peer.Name) {
+			voters = append(voters, raftlog.Site{Name: r.Peer.Name, Zone: own.Zone, Well: true})
+		}
+	}
+	losses := raftlog.ZoneLosses(voters)
+	for i, loss := range losses { // A broken link to that zone is no trouble without it.
+		losses[i].Left -= len(s.troubles(leader, loss.Members...))
+	}
+	return losses
 }
 
 func (s Status) vouchers() (n int) {
@@ -199,22 +241,24 @@ func (s Status) vouchers() (n int) {
 	return n
 }
 
-// OKToStop returns nil if the ledger would carry on without the named member, and that member could start again.
-func (s Status) OKToStop(name string) error {
-	if err := s.Has(name); err != nil {
+// OKToStop returns nil if the ledger would carry on without the named members, and they could start again.
+func (s Status) OKToStop(names ...string) error {
+	if err := s.Has(names...); err != nil {
 		return err
 	}
 	leader, led := s.Leader()
-	switch {
-	case !led:
-		return fmt.Errorf("the ledger has no leader, and may need %s to elect one", name)
-	case leader.Votes(name) && len(leader.Voters()) < raftlog.MaxMembers:
-		return fmt.Errorf("the ledger has fewer than three members, and would stop with %s", name)
+	who := strings.Join(names, " and ")
+	if !led {
+		return fmt.Errorf("the ledger has no leader, and may need %s to elect one", who)
 	}
-	for _, p := range leader.Voters() {
-		if trouble := s.trouble(p.Name, name); p.Name != name && trouble != "" {
-			return fmt.Errorf("the ledger would stop with %s, because %s", name, trouble)
-		}
+	staying := slices.DeleteFunc(leader.Voters(), func(p Peer) bool { return slices.Contains(names, p.Name) })
+	switch troubles := s.troubles(leader, names...); {
+	case len(staying) < leader.Quorum() && leader.Spare() == 0:
+		return fmt.Errorf("the ledger has fewer than three members, and would stop with %s", who)
+	case len(staying) < leader.Quorum():
+		return fmt.Errorf("the ledger needs %d of its %d members, and would stop with %s", leader.Quorum(), len(leader.Voters()), who)
+	case len(staying)-len(troubles) < leader.Quorum():
+		return fmt.Errorf("the ledger would stop with %s, because %s", who, strings.Join(troubles, ", and "))
 	}
 	return nil
 }

@@ -60,7 +60,7 @@ func Health(s *pb.GetStatusResponse) []Finding {
 		if s.MissingNodes == nil && len(s.GetLedgerProblems()) == 0 {
 			all = append(all, Finding{Warning, "the ledger did not say in time whether any node is missing", MissingNodesCommand})
 		}
-		all = slices.Concat(all, cloneHealth(s), zoneHealth(s.GetBrokers()), upgradeHealth(s), missingHealth(s), faultHealth(s.GetTotals()))
+		all = slices.Concat(all, cloneHealth(s), zoneHealth(s.GetBrokers()), quorumHealth(s.GetMembers()), upgradeHealth(s), missingHealth(s), faultHealth(s.GetTotals()))
 		for _, p := range s.GetPools() {
 			all = append(all, poolHealth(p)...)
 		}

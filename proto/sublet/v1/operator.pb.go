@@ -501,8 +501,12 @@ type MemberStatus struct {
 	Problem string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
 	Term    uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	// The index of the last entry that its state reflects.
-	Applied       uint64               `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
-	SyncTime      *durationpb.Duration `protobuf:"bytes,7,opt,name=sync_time,json=syncTime,proto3" json:"sync_time,omitempty"`
+	Applied  uint64               `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	SyncTime *durationpb.Duration `protobuf:"bytes,7,opt,name=sync_time,json=syncTime,proto3" json:"sync_time,omitempty"`
+	// Empty if it was not told, or does not answer.
+	Zone string `protobuf:"bytes,8,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The ledger would stop if that zone were lost now.
+	ZoneNeeded    bool `protobuf:"varint,9,opt,name=zone_needed,json=zoneNeeded,proto3" json:"zone_needed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +588,20 @@ func (x *MemberStatus) GetSyncTime() *durationpb.Duration {
 		return x.SyncTime
 	}
 	return nil
+}
+
+func (x *MemberStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetZoneNeeded() bool {
+	if x != nil {
+		return x.ZoneNeeded
+	}
+	return false
 }
 
 // One pool.
@@ -3001,7 +3019,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x04zone\x18\x19 \x01(\tR\x04zone\x1a7\n" +
 	"\tEndsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd2\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x87\x02\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -3009,7 +3027,10 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x126\n" +
-	"\tsync_time\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\"\xb5\x04\n" +
+	"\tsync_time\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\x12\x12\n" +
+	"\x04zone\x18\b \x01(\tR\x04zone\x12\x1f\n" +
+	"\vzone_needed\x18\t \x01(\bR\n" +
+	"zoneNeeded\"\xb5\x04\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x06totals\x18\x02 \x01(\v2\x11.sublet.v1.TotalsR\x06totals\x12%\n" +

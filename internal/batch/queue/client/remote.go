@@ -178,3 +178,18 @@ func (r *Remote) CurrentReplicas(ctx context.Context) ([]*pb.GetReplicaResponse,
 	}
 	return replies, errs
 }
+
+// ZoneLosses returns what the loss of each zone would cost the queue, from the replies of [Remote.CurrentReplicas].
+func ZoneLosses(replies []*pb.GetReplicaResponse) []raftlog.ZoneLoss {
+	var voters []string
+	byName := map[string]*pb.GetReplicaResponse{}
+	for _, reply := range replies {
+		if byName[reply.GetName()] = reply; reply.GetPhase() == string(raftlog.Leading) {
+			voters = reply.GetVoters()
+		}
+	}
+	return raftlog.ZoneLosses(apipb.Each(voters, func(name string) raftlog.Site {
+		reply := byName[name]
+		return raftlog.Site{Name: name, Zone: reply.GetZone(), Well: reply != nil && reply.GetProblem() == ""}
+	}))
+}

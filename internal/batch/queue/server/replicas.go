@@ -11,8 +11,8 @@ import (
 func (o *Options) checkReplicas() error {
 	switch {
 	case len(o.Replicas) == 0:
-	case len(o.Replicas) != raftlog.MaxMembers:
-		return fmt.Errorf("replicas: want three or none, got %d", len(o.Replicas))
+	case len(o.Replicas) != 3 && len(o.Replicas) != raftlog.MaxMembers:
+		return fmt.Errorf("replicas: want three, five or none, got %d", len(o.Replicas))
 	case o.Client.Standby:
 		return errors.New("standby: replicas choose their own leader, so leave it off")
 	default:
@@ -28,5 +28,6 @@ func (s *Scheduler) logOptions() raftlog.Options {
 	return raftlog.Options{
 		Name: o.Name, Zone: o.Zone, Dir: o.path(logFolder), Members: o.Replicas, Credentials: o.Credentials, Role: pki.Scheduler, Dial: o.DialPeer,
 		Logger: o.Logger, MaxAppend: maxProposals / 2, BeforeSync: o.beforeSync, KeepForJoiner: s.keepForCopy, Moves: &s.moves, Readiness: s.readiness,
+		AddsMembers: !o.alone(),
 	}
 }

@@ -28,16 +28,16 @@ import (
 	"sublet.example/sublet/internal/raftlog"
 )
 
-// trio is three replicas of a queue on a cluster.
+// trio is three replicas of a queue, or more, on a cluster.
 type trio struct {
 	*benchtest.Cluster
 	t       *testing.T
 	witness *witness
 	peers   []raftlog.Peer
-	dirs    [3]string
-	all     [3]running
+	dirs    []string
+	all     []running
 	// Each replica's way to the other two, and to the brokers.
-	toPeers, toBrokers [3]netfault.Gate
+	toPeers, toBrokers []netfault.Gate
 	remote             *queueclient.Remote
 	beforeSync         func(replica int)
 	split              atomic.Bool // The last two can make no new connection to each other.
@@ -50,8 +50,11 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func newTrio(t *testing.T) *trio {
+func newTrio(t *testing.T) *trio { return newReplicas(t, 3) }
+
+func newReplicas(t *testing.T, n int) *trio {
 	r := &trio{Cluster: benchtest.Start(t, benchtest.Options{Nodes: 2}), t: t, witness: newWitness(), beforeSync: func(int) {}}
+	r.dirs, r.all, r.toPeers, r.toBrokers = make([]string, n), make([]running, n), make([]netfault.Gate, n), make([]netfault.Gate, n)
 	var addresses []string
 	for i := range r.dirs {
 		address, err := reserve.Address()
@@ -97,7 +100,7 @@ func (r *trio) leader(not ...int) (leader int) {
 }
 
 func (r *trio) awaitHealth() {
-	r.Await("three healthy replicas", func() bool {
+	r.Await("healthy replicas", func() bool {
 		replies, errs := r.remote.Replicas(r.t.Context())
 		for i, reply := range replies {
 			if errs[i] != nil || reply.GetProblem() != "" || reply.GetChanges() == 0 || reply.GetChanges() != replies[0].GetChanges() {
@@ -259,4 +262,29 @@ func TestTwoReplicasThatAreCutFromEachOtherHaveAProblem(t *testing.T) {
 			return errs[1] == nil && replies[1].GetProblem() == want
 		})
 	}
+}
+
+func TestAQueueGrowsToFiveUnderLoadAndOutlivesTwoOfItsFirstThree(t *testing.T) {
+	t.Parallel()
+	r := newReplicas(t, 5)
+	five := r.peers
+	r.peers = five[:3]
+	r.start(0, 1, 2)
+	ids := r.submit(5, 8*time.Second)
+	r.peers = five
+	r.start(3, 4)
+	for i := range 3 {
+		r.Await("the first three to be well", func() bool {
+			replies, errs := r.remote.Replicas(t.Context())
+			return errors.Join(errs...) == nil && replies[0].GetProblem()+replies[1].GetProblem()+replies[2].GetProblem() == ""
+		})
+		r.all[i].stop()
+		ids = append(ids, r.submit(20, 200*time.Millisecond)...)
+		r.start(i)
+	}
+	r.awaitHealth()
+	r.all[0].stop()
+	r.all[1].stop()
+	ids = append(ids, r.submit(20, time.Millisecond)...)
+	r.witness.wantEachRanOnce(t, r.Cluster, r.all[2], ids, r.all[3], r.all[4])
 }

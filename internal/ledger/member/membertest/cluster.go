@@ -30,6 +30,9 @@ type Cluster struct {
 	// Reads has the format that a member claims to read from its next start, if that is not the newest.
 	Reads map[string]uint32
 
+	// Zones has the zone that a member is told of at its next start.
+	Zones map[string]string
+
 	CA pkitest.CA
 	// Names is what the next member to start finds in its settings.
 	Names []string
@@ -125,7 +128,7 @@ func (c *Cluster) TryStart(name string) error {
 		members[slices.Index(c.Names, name)].Address = localhost
 	}
 	m, err := member.Start(listener, member.Options{
-		Name: name, Dir: c.Dir(name), Members: members, Credentials: c.CA.Credentials(pki.Broker, name), Dial: c.Dialer(name), Reads: c.Reads[name],
+		Name: name, Zone: c.Zones[name], Dir: c.Dir(name), Members: members, Credentials: c.CA.Credentials(pki.Broker, name), Dial: c.Dialer(name), Reads: c.Reads[name],
 		BeforeSync: func() { c.syncHook(name)() }, Logger: slog.New(slog.NewTextHandler(c.tb.Output(), nil)),
 	})
 	if err != nil {

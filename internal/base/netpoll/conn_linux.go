@@ -17,12 +17,14 @@ import (
 type conn struct {
 	local, remote net.Addr
 
-	mu     sync.Mutex
-	plain  net.Conn // Nil while it is bare. Once closed, it stays.
-	fd     int32    // Of use only while it is bare.
-	users  int32    // Calls of plain under way.
-	timed  [2]bool  // Reads, and writes, have a deadline.
-	notify func()   // Nil unless the poller owes a call.
+	mu    sync.Mutex
+	plain net.Conn // Nil while it is bare. Once closed, it stays.
+	fd    int32    // Of use only while it is bare.
+	users int32    // Calls of plain under way.
+	timed [2]bool  // Reads, and writes, have a deadline.
+	// While it is bare, the poller hears only of new input. So these say that there may be some left, or that the peer has ended.
+	unread, ended bool
+	notify        func() // Nil unless the poller owes a call.
 }
 
 // Wrap takes over a connection, and returns a [Notifier] if it is a bare TCP one.
@@ -40,10 +42,10 @@ func (c *conn) Notify(f func()) bool {
 	switch {
 	case err != nil || c.users > 0 || c.timed != [2]bool{}:
 		return false
-	case c.plain == nil:
-		err = p.rearm(c.fd)
-	default:
+	case c.plain != nil:
 		err = c.stripLocked(p)
+	case c.unread || c.ended:
+		err = p.rearm(c.fd)
 	}
 	if err == nil {
 		c.notify = f
@@ -65,7 +67,7 @@ func (c *conn) stripLocked(p *poller) error {
 		return errors.Join(err, unix.Close(fd))
 	}
 	_ = c.plain.Close() // The socket lives on in fd.
-	c.plain, c.fd = nil, int32(fd)
+	c.plain, c.fd, c.unread = nil, int32(fd), false
 	return nil
 }
 
@@ -122,6 +124,9 @@ func (c *conn) try(call uintptr, p []byte) (int, unix.Errno) {
 	n, _, errno := unix.RawSyscall(call, uintptr(c.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p))) //nolint:gosec // As in package syscall.
 	if errno != 0 {
 		return 0, errno
+	}
+	if call == unix.SYS_READ && int(n) < len(p) { // That has emptied the socket: see epoll(7).
+		c.unread = false
 	}
 	return int(n), 0
 }
@@ -209,9 +214,10 @@ func (c *conn) LocalAddr() net.Addr  { return c.local }
 func (c *conn) RemoteAddr() net.Addr { return c.remote }
 
 // takeNotify returns the call that the poller owes, if any.
-func (c *conn) takeNotify() func() {
+func (c *conn) takeNotify(ended bool) func() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.unread, c.ended = true, c.ended || ended
 	f := c.notify
 	c.notify = nil
 	return f

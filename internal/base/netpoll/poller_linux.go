@@ -43,9 +43,10 @@ var shared = sync.OnceValues(func() (*poller, error) {
 })
 
 func (p *poller) arm(op int, fd int32) error {
-	return unix.EpollCtl(p.fd, op, int(fd), &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: fd})
+	return unix.EpollCtl(p.fd, op, int(fd), &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: fd})
 }
 
+// rearm has the kernel report a socket again if it is still readable.
 func (p *poller) rearm(fd int32) error { return p.arm(unix.EPOLL_CTL_MOD, fd) }
 
 func (p *poller) add(fd int32, c *conn) error {
@@ -77,7 +78,7 @@ func (p *poller) run() {
 			if p.mu.Unlock(); c == nil {
 				continue
 			}
-			if f := c.takeNotify(); f != nil {
+			if f := c.takeNotify(e.Events != unix.EPOLLIN); f != nil {
 				calls = append(calls, f)
 			}
 		}

@@ -47,8 +47,9 @@ type job struct {
 	CA      string
 	Profile string // A folder for profiles, or empty.
 
-	Server int   // For roleServer.
-	Nodes  []int // For roleNodes.
+	Server   int           // For roleServer.
+	Nodes    []int         // For roleNodes.
+	BootOver time.Duration // Likewise.
 
 	// For the scheduler and the nodes.
 	Source  Source

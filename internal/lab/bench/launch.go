@@ -21,6 +21,15 @@ const (
 	mostNodeThreads  = 4
 )
 
+// bootOver spreads out the first handshakes of a very large fleet. Both ends of each take 1.5 ms of this one machine.
+func (r *Run) bootOver() time.Duration {
+	const atOnce, perSecond = 50_000, 8000
+	if r.opts.Part != nil || r.scenario.Size() <= atOnce {
+		return 0
+	}
+	return time.Duration(r.scenario.Size()) * time.Second / perSecond
+}
+
 // launchCluster starts this part's servers, and fixes the start of the run.
 func (r *Run) launchCluster(ctx context.Context) (err error) {
 	if r.harness, err = r.launchServers(); err != nil {
@@ -31,7 +40,7 @@ func (r *Run) launchCluster(ctx context.Context) (err error) {
 		return nil
 	}
 	err = r.awaitLedger(ctx)
-	r.setStart(time.Now().Add(leadIn))
+	r.setStart(time.Now().Add(leadIn + r.bootOver()))
 	return err
 }
 
@@ -41,7 +50,7 @@ func (r *Run) launchLoad(ctx context.Context) (err error) {
 	if late := r.now(); late > 0 && (len(hands) > 0 || r.index == centre) {
 		return fmt.Errorf("start: it was %v ago, and only a part with nothing but servers may join late", late.Round(time.Second))
 	}
-	if err := r.sleepUntil(ctx, -leadIn); err != nil {
+	if err := r.sleepUntil(ctx, -leadIn-r.bootOver()); err != nil {
 		return err
 	}
 	r.joined = r.now()
@@ -55,7 +64,7 @@ func (r *Run) launchLoad(ctx context.Context) (err error) {
 	for i, nodes := range hands {
 		// Go's runtime spins on every idle CPU that it may use, so each worker is given only its share of them.
 		threads := max(2, cmp.Or(len(r.harness), runtime.NumCPU())/len(hands))
-		j.Role, j.Nodes = roleNodes, nodes
+		j.Role, j.Nodes, j.BootOver = roleNodes, nodes, r.bootOver()
 		w, err := r.hire(fmt.Sprintf("nodes-%d-%d", r.index, i), j, r.harness, min(threads, mostNodeThreads))
 		if err != nil {
 			return err

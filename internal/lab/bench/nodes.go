@@ -87,7 +87,7 @@ func (a *assignment) startNodes(ctx context.Context, s *scenario.Scenario, sink 
 	}
 	return fleet.Start(ctx, fleet.Options{
 		Scenario: s, Nodes: a.Nodes, Origin: a.origin, Brokers: a.Plan.Brokers(), CA: a.ca, Policy: policy, Sink: sink,
-		Peer: baseline.IsPeer(a.Run.Policy), Hollow: a.Hollow,
+		Peer: baseline.IsPeer(a.Run.Policy), Hollow: a.Hollow, BootOver: a.BootOver, SpareAfter: a.BootOver / 2,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 }

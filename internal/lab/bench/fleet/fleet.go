@@ -34,7 +34,9 @@ type Options struct {
 	// TakesPods has the nodes admit lent pods, each of which prints one line, and runs until it is stopped or killed.
 	TakesPods bool
 	// Hollow is how many hollow nodes copy each one that is simulated in full. Apply does not strike them.
-	Hollow int
+	Hollow     int
+	BootOver   time.Duration // The time over which the nodes boot.
+	SpareAfter time.Duration // As in agent.Options.
 }
 
 // Fleet is some running nodes. Census may be called at any time, and the rest by one goroutine.
@@ -66,7 +68,9 @@ func (f *Fleet) boot(ctx context.Context) error {
 	machines, all := simnode.NewFleet(f.opts.Scenario), f.opts.Scenario.Nodes()
 	machines.Peer = f.opts.Peer
 	models := map[int]*node{} // The newest of each group.
-	for _, index := range f.opts.Nodes {
+	began := time.Now()
+	for i, index := range f.opts.Nodes {
+		time.Sleep(f.opts.BootOver*time.Duration(i)/time.Duration(len(f.opts.Nodes)) - time.Since(began))
 		which := all[index]
 		if of := models[which.Group]; of != nil && of.model != nil && len(*of.model.copies.Load()) < f.opts.Hollow {
 			h, err := f.startHollow(ctx, which, of)

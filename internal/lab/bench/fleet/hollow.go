@@ -22,6 +22,15 @@ import (
 	"sublet.example/sublet/mono"
 )
 
+// A process wakes its nodes in groups, since waking a thread costs more than a beat. That only makes the brokers' load less even.
+const beatGrid, exitGrid = 25 * time.Millisecond, 5 * time.Millisecond
+
+// onGrid rounds a time up. Each process has its own phase.
+func (f *Fleet) onGrid(at, grid time.Duration) time.Duration {
+	phase := time.Duration(f.opts.Nodes[0]) * 3090 * time.Microsecond
+	return at + ((phase-at)%grid+grid)%grid
+}
+
 // hollow is a node with the real agent, its own certificate, link, lease and containers, but with no services, kernel or
 // lending rule. It copies the offers, the speed and the kills of a model. So it loads the control plane as the model does,
 // and it sleeps between messages (journal/hollow-nodes.md).
@@ -67,7 +76,7 @@ func (f *Fleet) startHollow(ctx context.Context, which scenario.Node, of *node) 
 	a, err := agent.Start(ctx, agent.Options{
 		Node: which.Name, Machine: which.Name, Labels: map[string]string{GroupLabel: of.group},
 		Host: h, Policy: func([]byte) planner.Policy { return h }, Tap: h, Lock: h, Now: h.clock,
-		Brokers: f.opts.Brokers, Log: f.opts.Log.With("node", which.Name),
+		SpareAfter: f.opts.SpareAfter, Brokers: f.opts.Brokers, Log: f.opts.Log.With("node", which.Name),
 		Dial: func(ctx context.Context, broker string) (net.Conn, error) {
 			raw, err := new(net.Dialer).DialContext(ctx, "tcp", broker)
 			if err != nil {
@@ -154,7 +163,7 @@ func (h *hollow) copyStep(s history.Step) {
 // Unlock sets the timer for the next beat or exit. Once the lease is near its end, the agent gets every step.
 func (h *hollow) Unlock() {
 	defer h.mu.Unlock()
-	next := h.beatAt + link.ReportEvery - host.Step/2
+	next := h.fleet.onGrid(h.beatAt+link.ReportEvery-host.Step+time.Millisecond, beatGrid)
 	switch {
 	case h.unreported:
 		next = h.now
@@ -166,7 +175,7 @@ func (h *hollow) Unlock() {
 	if !h.requested.IsZero() {
 		killsFrom := h.watch.LeaseStart.Sub(h.fleet.opts.Origin) + h.watch.Lease.Hold - h.model.decision.Load().ClearTime - envelope.Patience
 		firstExit := min(float64(slices.Min(h.exitAt)-h.progress)/h.speed, float64(link.ReportEvery))
-		next = min(next, max(killsFrom, h.now+host.Step), h.now+time.Duration(firstExit))
+		next = min(next, max(killsFrom, h.now+host.Step), h.fleet.onGrid(h.now+time.Duration(firstExit), exitGrid))
 	}
 	if !h.stopped && (next != h.timerAt || next <= h.now) {
 		h.timerAt = next

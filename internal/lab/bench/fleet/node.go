@@ -153,7 +153,7 @@ func (n *node) settle(ctx context.Context) error {
 	p, err := startProcess(ctx, n.live, agent.Options{
 		Node: n.name, Machine: n.name, Labels: labels,
 		Host: n.machine, Now: n.machine.Now, Policy: n.newPolicy, Tap: (*linkTap)(n),
-		Brokers: opts.Brokers, Dial: n.dial, Logs: n, Log: opts.Log.With("node", n.name),
+		SpareAfter: opts.SpareAfter, Brokers: opts.Brokers, Dial: n.dial, Logs: n, Log: opts.Log.With("node", n.name),
 	})
 	n.process.Store(p)
 	return err

@@ -93,6 +93,19 @@ func (c *Core) Allocate(now mono.Time, id container.ID, node *Node, spec *contai
 
 // AllocateAt is Allocate for a scheduler that decided on an older version of the grant.
 func (c *Core) AllocateAt(now mono.Time, id container.ID, node *Node, version grant.Version, spec *container.Spec) error {
+	if err := c.config.Check(id, spec); err != nil {
+		return err
+	}
+	return c.allocate(now, id, node, version, spec)
+}
+
+// AllocateChecked is Allocate for an id and a spec that are known to be good. Checking takes as long as the rest of the call,
+// but a bad request would fail every other that is sent with it.
+func (c *Core) AllocateChecked(now mono.Time, id container.ID, node *Node, spec *container.Spec) error {
+	return c.allocate(now, id, node, node.Grant.Version, spec)
+}
+
+func (c *Core) allocate(now mono.Time, id container.ID, node *Node, version grant.Version, spec *container.Spec) error {
 	if !c.CaughtUp() {
 		return ErrNotReady
 	}
@@ -104,9 +117,6 @@ func (c *Core) AllocateAt(now mono.Time, id container.ID, node *Node, version gr
 	}
 	if node.Grant.Level < spec.Level() { // Only the broker of that grant can start it, and an older one does not check.
 		return ErrTooOld
-	}
-	if err := c.config.Check(id, spec); err != nil {
-		return err
 	}
 	e := c.book(id, node, spec.Request)
 	a := c.spareAsks.get()

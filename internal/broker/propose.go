@@ -12,8 +12,8 @@ import (
 
 const (
 	// maxFlights bounds the batches of commands that await the ledger. Commands gather behind them, so batches grow
-	// with the load.
-	maxFlights = 3
+	// with the load. With a commit of 60 ms across zones, a command then waits 10 ms at most for its batch.
+	maxFlights = 6
 	// maxBatch bounds the commands of one batch. A Square also counts for its ends, and for each heldPerCommand containers
 	// that it holds, which are only ids to look up.
 	maxBatch       = 4096

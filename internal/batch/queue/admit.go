@@ -97,6 +97,7 @@ func (c *Core) AdmitJob(now mono.Time, j *CheckedJob, row *pb.JobRow, after []*p
 	row.Job.Team, row.Job.After = team, waits
 	c.SubmitJob(now, row, placement.ShapeOf(j.spec), j.partOf)
 	id := TaskID(row.GetJob().GetId())
+	c.holdJobSpec(c.open[id], j.spec)
 	if failed != 0 {
 		c.abandon(now, id, failed)
 	}

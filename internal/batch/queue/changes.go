@@ -72,6 +72,7 @@ func (c *Core) Saved(now mono.Time, changes Changes) {
 			c.holdSpec(t, added.Spec)
 		}
 	}
+	c.holdParts(changes.Parts)
 	for _, row := range changes.Jobs {
 		c.release(row)
 	}

@@ -248,7 +248,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 			c.Changed(now, node)
 			c.enqueue(t, c.placer.PutBack)
 			return
-		case c.held[t.id] == nil:
+		case c.specOf(t) == nil:
 			c.pick(t, index)
 		case c.divertIfTooOld(t, node):
 			c.Changed(now, node)
@@ -281,7 +281,11 @@ func (c *Core) start(now mono.Time, t *task, node *session.Node) {
 	c.id = AppendContainerID(c.id[:0], c.queue, t.id, c.word, t.requests)
 	t.Container, t.Node, t.nodeIndex = container.ID(c.id), node.Grant.Node, node.Index
 	c.setPhase(t, starting)
-	if err := c.session.Allocate(now, t.Container, node, spec); err != nil {
+	allocate := c.session.Allocate
+	if t.id >= c.firstOwn {
+		allocate = c.session.AllocateChecked
+	}
+	if err := allocate(now, t.Container, node, spec); err != nil {
 		// A stored spec that an older version allowed.
 		c.Changed(now, node)
 		t.Container, t.Node, t.End = "", "", container.End{Reason: container.FailedToStart, Detail: err.Error()}

@@ -21,6 +21,7 @@ type job struct {
 	team    placement.Team
 	row     *pb.JobRow // Nil unless it is listed. Its counts of queued and running tasks, and its state, are not kept up.
 	running uint32
+	spec    *container.Spec // Nil unless it was submitted to this Core, and there was room to hold it.
 	// held keeps its tasks out of the line. It is set while its row holds it, in memory or in the store. It says nothing
 	// of whether they have run: the job may be half cancelled, or its row from a backup.
 	held     bool
@@ -57,6 +58,7 @@ func (c *Core) openJob(row *pb.JobRow) *job {
 
 func (c *Core) closeJob(j *job) {
 	delete(c.open, j.ID)
+	c.dropJobSpec(j)
 	c.counts.SpecBytes -= grant.Bytes(j.row.GetSpecBytes())
 	c.decide(j.ID, j.row.GetJob().GetSucceeded() == j.row.GetJob().GetTasks())
 }

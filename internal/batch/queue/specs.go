@@ -14,6 +14,8 @@ const (
 	// These bound the specs of new tasks that stay in memory, which spares a short queue every read. A large pool
 	// empties a longer queue as soon.
 	leastHeld, heldPerNode = 16 * grant.MiB, 3 << 10
+	// maxHeldByJobs does the same for the specs of new jobs.
+	maxHeldByJobs = 16 * grant.MiB
 	// maxPicked bounds the specs that are being read.
 	maxPicked = 16 * grant.MiB
 )
@@ -23,6 +25,7 @@ const (
 type specs struct {
 	held     map[TaskID]*container.Spec
 	heldSize grant.Bytes
+	jobsSize grant.Bytes // Of the specs that jobs hold.
 
 	picks      []pick
 	pickedSize grant.Bytes
@@ -73,7 +76,7 @@ func (c *Core) Loaded(id TaskID, spec *container.Spec) bool {
 // specToRun returns a held spec as a node gets it. Whoever picks a checkpoint's key can read that checkpoint, and
 // whoever picks a team can read its files, so the submitter's are never used. The default team keeps the node's own user.
 func (c *Core) specToRun(t *task) *container.Spec {
-	spec := c.held[t.id]
+	spec := c.specOf(t)
 	priority := c.allowed(t.job.Owner, t.job.teamName(), spec.Priority)
 	team := t.job.teamName()
 	if team == DefaultTeam {
@@ -133,6 +136,35 @@ func (s *specs) dropSpec(t *task) {
 	}
 }
 
+func (s *specs) holdJobSpec(j *job, spec *container.Spec) {
+	if size := grant.Bytes(j.row.GetSpecBytes()); s.jobsSize+size <= maxHeldByJobs {
+		j.spec, s.jobsSize = spec, s.jobsSize+size
+	}
+}
+
+func (s *specs) dropJobSpec(j *job) {
+	if j.spec != nil {
+		j.spec, s.jobsSize = nil, s.jobsSize-grant.Bytes(j.row.GetSpecBytes())
+	}
+}
+
+// holdParts holds the whole specs of a job's new tasks, while there is room.
+func (c *Core) holdParts(parts []Added) {
+	for _, part := range parts {
+		if t := c.tasks[part.ID]; t != nil && t.phase.queued() && t.job.spec != nil && c.heldSize+t.wholeSize() <= c.mayHold() {
+			c.holdSpec(t, WithPart(t.job.spec, part.Spec))
+		}
+	}
+}
+
+// specOf returns a task's spec, or nil if that must be read.
+func (s *specs) specOf(t *task) *container.Spec {
+	if t.specSize == 0 && t.job.spec != nil {
+		return t.job.spec
+	}
+	return s.held[t.id]
+}
+
 func (s *specs) mayPick(window int) bool { return len(s.picks) < window && s.pickedSize < maxPicked }
 
 func (s *specs) pick(t *task, node int) {
@@ -146,7 +178,7 @@ func (c *Core) startPicks(now mono.Time) {
 	waiting := c.picks[:0]
 	var back []pick
 	for _, p := range c.picks {
-		if p.phase == loading && c.held[p.id] == nil {
+		if p.phase == loading && c.specOf(p.task) == nil {
 			waiting = append(waiting, p)
 			continue
 		}

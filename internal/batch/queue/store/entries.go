@@ -4,15 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/proto"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/queue"
+	"sublet.example/sublet/proto/fastproto"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -31,24 +32,25 @@ func Split[T any](all []T, sizeOf func(T) grant.Bytes) (runs [][]T) {
 	return runs
 }
 
-// EncodeAdditions encodes an environment once for a run of tasks that share it, since maps take most of the time. Two
+// EncodeAdditions encodes the maps once for a run of tasks that share them, since those take most of the time. Two
 // messages in a row are read as one.
 func EncodeAdditions(added []queue.Added) ([]*pb.Addition, error) {
 	all := make([]*pb.Addition, len(added))
-	var env map[string]string
-	var encodedEnv []byte
+	var shared container.Spec
+	var encodedMaps []byte
 	for i := range added {
 		spec, err := *added[i].Spec, error(nil)
-		if !maps.Equal(spec.Env, env) {
-			env = spec.Env
-			encodedEnv, err = queue.EncodeSpec(&container.Spec{Env: env})
+		if !maps.Equal(spec.Env, shared.Env) || !maps.Equal(spec.Labels, shared.Labels) {
+			shared.Env, shared.Labels = spec.Env, spec.Labels
+			encodedMaps, err = queue.EncodeSpec(&shared)
 		}
-		spec.Env = nil
-		rest, bad := queue.EncodeSpec(&spec)
+		spec.Env, spec.Labels = nil, nil
+		rest := apipb.SpecTo(&spec)
+		encoded, bad := fastproto.Append(make([]byte, 0, rest.SizeVT()+len(encodedMaps)), rest)
 		if err := errors.Join(err, bad); err != nil {
 			return nil, err
 		}
-		all[i] = &pb.Addition{Id: uint64(added[i].ID), Spec: slices.Concat(rest, encodedEnv)}
+		all[i] = &pb.Addition{Id: uint64(added[i].ID), Spec: append(encoded, encodedMaps...)}
 	}
 	return all, nil
 }

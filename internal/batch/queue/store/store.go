@@ -234,18 +234,7 @@ func (s *Store) Apply(e *pb.Entry) ([]queue.Task, error) {
 		w.put(key, &pb.KeyRow{Id: row.GetId(), Digest: row.GetDigest()})
 		w.set(keyOfTable.at(row.GetId()), key)
 	}
-	tasks := make([]queue.Task, len(change.GetRows()))
-	for i, row := range change.GetRows() {
-		t, err := queue.DecodeRow(row)
-		w.check(err)
-		if tasks[i] = t; !t.State.Final() {
-			w.set(unfinishedTable.of(t.ID), row)
-			continue
-		}
-		w.set(finalTable.of(t.ID), row)
-		w.delete(unfinishedTable.of(t.ID))
-		w.delete(specTable.of(t.ID))
-	}
+	tasks := applyRows(w, change.GetRows())
 	applyCheckpoints(w, tasks, change.GetDeletedCheckpoints())
 	s.applyOutputs(w, change.GetOutputs())
 	applyJobs(w, change.GetJobs(), change.GetProgress().GetAgeMicros())

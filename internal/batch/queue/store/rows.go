@@ -1,0 +1,44 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"sublet.example/sublet/internal/batch/queue"
+)
+
+// applyRows stores the last row of each task in a change, and returns all of them in their order.
+//
+// It writes one table after another, each in order of id. The memtable then finds each key's place next to the last
+// one's, and not by a search from the top, which was most of the time of applying.
+func applyRows(w *write, rows [][]byte) []queue.Task {
+	type place struct {
+		id  queue.TaskID
+		row int
+	}
+	tasks, last := make([]queue.Task, len(rows)), make([]place, len(rows))
+	for i, row := range rows {
+		t, err := queue.DecodeRow(row)
+		w.check(err)
+		tasks[i], last[i] = t, place{t.ID, i}
+	}
+	slices.SortFunc(last, func(a, b place) int { return cmp.Or(cmp.Compare(a.id, b.id), b.row-a.row) })
+	last = slices.CompactFunc(last, func(a, b place) bool { return a.id == b.id })
+	final := last[:0]
+	for _, p := range last {
+		if tasks[p.row].State.Final() {
+			final = append(final, p)
+		} else {
+			w.set(unfinishedTable.of(p.id), rows[p.row])
+		}
+	}
+	for _, p := range final {
+		w.set(finalTable.of(p.id), rows[p.row])
+	}
+	for _, from := range []table{unfinishedTable, specTable} {
+		for _, p := range final {
+			w.delete(from.of(p.id))
+		}
+	}
+	return tasks
+}

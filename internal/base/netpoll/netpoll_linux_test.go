@@ -137,3 +137,17 @@ func TestReadersThatBlockDoNotHoldUpTheRest(t *testing.T) {
 		t.Error("some readers never ran")
 	}
 }
+
+// The kernel reports each of these once, and the reader takes only a part.
+func TestWhatOneReadLeftBehindBringsAnotherCall(t *testing.T) {
+	near, far := pair(t)
+	_, err := far.Write([]byte("ab"))
+	check(t, errors.Join(err, far.Close()))
+	check(t, <-nextRead(t, near))
+	shortRead := make(chan error)
+	WhenReadable(near, func() { _, err := near.Read(make([]byte, 100)); shortRead <- err })
+	check(t, <-shortRead)
+	if err := <-nextRead(t, near); !errors.Is(err, io.EOF) {
+		t.Fatal(err)
+	}
+}

@@ -50,7 +50,7 @@ func (c *Core) Unsaved(spare Changes) Changes {
 	}
 	changes := c.unsaved
 	changes.Mark, changes.Jobs, changes.Usage = c.Mark(), c.unsavedJobs(), c.unsavedUsage()
-	c.weight = 0
+	c.weight, c.promptlyNoted = 0, 0
 	clear(c.dropping)
 	clear(spare.Added)
 	clear(spare.Tasks)
@@ -129,6 +129,9 @@ func (c *Core) restore(t *task, from *Task) {
 
 // note has a task's present state stored.
 func (c *Core) note(t *task) {
+	if t.tries != nil {
+		t.startUnsaved = false
+	}
 	c.unsaved.Tasks, c.weight = append(c.unsaved.Tasks, t.view()), c.weight+rowWeight
 }
 

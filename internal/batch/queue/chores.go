@@ -72,6 +72,7 @@ func (c *Core) Advance(now mono.Time) (more bool) {
 		c.doSlice(now, j)
 	}
 	c.passVerdicts(now)
+	c.SaveStarts(now.Add(-startsWait))
 	return len(c.busy)+len(c.verdicts) > 0 || c.behind()
 }
 

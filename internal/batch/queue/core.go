@@ -70,6 +70,7 @@ type Core struct {
 	teams
 	collection
 	pace
+	starts
 	restores
 
 	unsaved  Changes
@@ -312,7 +313,7 @@ func (c *Core) takeAnswer(now mono.Time, answer *api.Answer) {
 		c.dropSpec(t)
 		t.refusers = nil
 		t.Last, t.Started, t.startedAt = answer.ID, c.wall(now), now
-		c.note(t)
+		c.noteStart(now, t)
 		if !t.started {
 			c.markStarted(t)
 			c.jobStarted(now, t.job)

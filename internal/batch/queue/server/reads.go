@@ -52,6 +52,11 @@ func (s *Scheduler) List(ctx context.Context, who pki.Identity, from queue.TaskI
 	if scope := scopeOf(who); scope != "" {
 		f.Owner = scope
 	}
+	if f.SkipsUnstarted() {
+		if err := t.saveStarts(ctx); err != nil {
+			return nil, 0, err
+		}
+	}
 	err = s.replica.read(func(s *store.Store) (err error) {
 		tasks, next, err = s.List(from, limit, f)
 		return err
@@ -63,6 +68,17 @@ func (s *Scheduler) List(ctx context.Context, who pki.Identity, from queue.TaskI
 		return nil, 0, err
 	}
 	return slices.DeleteFunc(tasks, func(task queue.Task) bool { return !f.Wants(task.State) }), next, nil
+}
+
+// saveStarts returns once the store shows every task that has started so far.
+func (t *term) saveStarts(ctx context.Context) (err error) {
+	for upTo, more := mono.Now(), true; more && err == nil; {
+		err = t.durably(ctx, func(mono.Time) {
+			t.core.SaveStarts(upTo)
+			more = t.core.HasUnsavedStarts(upTo)
+		})
+	}
+	return err
 }
 
 // stored returns a task as the store has it, or none if there is none that the caller may see.
@@ -95,6 +111,7 @@ func (t *term) freshen(ctx context.Context, tasks []queue.Task, first func(mono.
 		first(now)
 		for i := range tasks {
 			task := &tasks[i]
+			t.core.SaveStart(task.ID)
 			if live, ok := t.core.Get(task.ID); ok {
 				live.Key = task.Key
 				*task = live

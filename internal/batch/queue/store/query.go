@@ -44,7 +44,12 @@ func (f Filter) passes(t *queue.Task) bool {
 	case t.State.Final():
 		return f.Wants(t.State)
 	}
-	return t.Last != "" || f.Wants(queue.Queued) || f.Wants(queue.Starting)
+	return t.Last != "" || !f.SkipsUnstarted()
+}
+
+// SkipsUnstarted reports whether the filter passes over the unfinished tasks whose rows show no start.
+func (f Filter) SkipsUnstarted() bool {
+	return f.Wants(queue.Running) && !f.Wants(queue.Queued) && !f.Wants(queue.Starting)
 }
 
 // Get returns a task as it is stored.

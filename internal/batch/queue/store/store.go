@@ -70,6 +70,8 @@ func FullKey(scope, key string) string { return string(rune(keyTable)) + key + "
 type Store struct {
 	db   *pebble.DB
 	head *pb.Head // Empty in a new database. It is replaced, never changed.
+	// recentUsage has some of the stored sums, by key. Only the goroutine that applies uses it.
+	recentUsage map[string]*pb.Usage
 
 	// After a failed write the database itself would try for ever, and keep every commit waiting once its memory is full.
 	sound      context.Context
@@ -94,7 +96,7 @@ func Open(files vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: db, head: new(pb.Head), sound: sound}
+	s := &Store{db: db, head: new(pb.Head), sound: sound, recentUsage: map[string]*pb.Usage{}}
 	found, err := read(db, headTable.at(0), func(data []byte) error { return proto.Unmarshal(data, s.head) })
 	if err == nil && found {
 		err = CheckFormat(s.head)

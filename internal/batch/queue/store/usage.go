@@ -19,22 +19,29 @@ import (
 
 const maxUsageRows = 50_000
 
+// maxRecentUsage bounds the sums that are kept in memory, which spares each change a read for every job that it touches.
+const maxRecentUsage = 1 << 15
+
 func (t table) usageAt(key queue.UsageKey) []byte {
 	return binary.BigEndian.AppendUint64(append(append(t.at(uint64(key.Day)), key.Team...), 0), uint64(key.Job))
 }
 
 // addUsage adds a change's usage to the sums by job, by team, and of all time.
 func (s *Store) addUsage(w *write, rows []*pb.UsageRow) {
+	if len(s.recentUsage) > maxRecentUsage {
+		clear(s.recentUsage)
+	}
 	sums := map[string]*pb.Usage{}
 	add := func(in table, key queue.UsageKey, more *pb.Usage) *pb.Usage {
 		at := in.usageAt(key)
-		sum := sums[string(at)]
+		sum := s.recentUsage[string(at)]
 		if sum == nil {
 			sum = queue.NewUsage(key.Team, key.Job)
 			_, err := read(s.db, at, func(data []byte) error { return proto.UnmarshalOptions{Merge: true}.Unmarshal(data, sum) })
 			w.check(err)
-			sums[string(at)] = sum
+			s.recentUsage[string(at)] = sum
 		}
+		sums[string(at)] = sum
 		addUsage(sum, more)
 		return sum
 	}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -175,11 +176,10 @@ func (n *node) dial(ctx context.Context, broker string) (net.Conn, error) {
 	if len(n.fleet.opts.Scenario.Faults) > 0 { // It costs system calls, and matters only during a cut.
 		raw = &watched{Conn: raw, socket: netfault.Socket(raw), arrivals: &n.arrivals}
 	}
-	return n.fleet.secure(ctx, raw, n.credentials)
+	return n.fleet.secure(ctx, raw, n.credentials.ClientTLS())
 }
 
-func (f *Fleet) secure(ctx context.Context, raw net.Conn, credentials *pki.Credentials) (net.Conn, error) {
-	config := credentials.ClientTLS()
+func (f *Fleet) secure(ctx context.Context, raw net.Conn, config *tls.Config) (net.Conn, error) {
 	config.NextProtos = []string{wire.ALPN}
 	return f.turns.handshake(ctx, raw, config)
 }

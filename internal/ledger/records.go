@@ -31,7 +31,7 @@ type record struct {
 
 // remarks are the parts of an end that a plain exit lacks.
 type remarks struct {
-	detail          string
+	detail          detail
 	smallPages      grant.Bytes
 	cause           container.Cause
 	leftMessage     bool
@@ -53,7 +53,7 @@ func (r *record) epoch() grant.Epoch {
 
 func (r *record) setEnd(e container.End) {
 	r.reason, r.exit, r.usage, r.flag = e.Reason, e.ExitCode, e.Usage, r.flag || e.OutputOnNode
-	if more := (remarks{e.Detail, e.SmallPages, e.Cause, e.LeftMessage, e.SavesCheckpoint}); more != (remarks{}) {
+	if more := (remarks{packDetail(e.Detail), e.SmallPages, e.Cause, e.LeftMessage, e.SavesCheckpoint}); more != (remarks{}) {
 		r.remarks = new(more)
 	}
 }
@@ -65,7 +65,7 @@ func (r *record) public(pools []Pool) container.Record {
 		End: container.End{Reason: r.reason, ExitCode: r.exit, Usage: r.usage, OutputOnNode: r.flag && r.state.Final()},
 	}
 	if more := r.remarks; more != nil {
-		out.End.Detail, out.End.SmallPages, out.End.Cause = more.detail, more.smallPages, more.cause
+		out.End.Detail, out.End.SmallPages, out.End.Cause = more.detail.String(), more.smallPages, more.cause
 		out.End.LeftMessage, out.End.SavesCheckpoint = more.leftMessage, more.savesCheckpoint
 	}
 	return out

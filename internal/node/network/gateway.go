@@ -34,7 +34,7 @@ const (
 	lastPatience = 6 * time.Minute
 	// hungAfter is how long a gateway may then show no sign of life.
 	hungAfter = time.Minute
-	// handedFiles are a container's tun device, its first process, the file of closeLast, and its report.
+	// handedFiles are a container's tun device, its first process, the file of whenClosed, and its report.
 	handedFiles = 4
 )
 

@@ -63,6 +63,8 @@ type Private struct {
 	checked  sync.Once  // Whether containers have a way out.
 	entering sync.Mutex // Mending takes one thread, however many containers need it.
 
+	spares spares
+
 	mu     sync.Mutex
 	guests map[string]*guest // By the path of its report.
 }
@@ -97,11 +99,13 @@ func (n *Private) Open(group cgroup.Group, user sandbox.User, log *slog.Logger) 
 	ctx, stop := context.WithCancel(context.Background())
 	n.group, n.user, n.log, n.stop, n.guests = group, user, log, stop, map[string]*guest{}
 	go tick.Every(ctx, mendEvery, n.mend)
+	go tick.Every(ctx, spareFor, func() { n.spares.dropIfIdle(false) })
 }
 
 // Close implements exec.Network.
 func (n *Private) Close() {
 	n.stop()
+	n.spares.dropIfIdle(true)
 	n.starting.Lock()
 	defer n.starting.Unlock()
 	if n.gateway != nil {
@@ -126,22 +130,11 @@ func (n *Private) Enclose(path string, start func() (*proc.Process, error)) (wai
 	}
 	defer to.Close()
 	to.set(stateAt, byte(quiet))
-	tun := -1
-	err = inNamespace(func() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWNET)) }, func() (err error) {
-		if tun, err = openTun(); err != nil {
-			return err
-		}
-		if err := furnish(tun); err != nil {
-			return fmt.Errorf("setting up its network: %w", err)
-		}
-		waiter, err = start()
-		return err
-	})
-	defer unix.Close(tun)
+	ns, err := n.spares.enter(func() (err error) { waiter, err = start(); return err })
 	if err != nil {
 		return nil, err
 	}
-	if n.hand(gateway, tun, waiter, to) != nil {
+	if n.hand(gateway, ns.tun, waiter, to, func() { n.spares.giveBack(ns, waiter) }) != nil {
 		gateway = nil // So mend tries again.
 	}
 	n.mu.Lock()
@@ -253,7 +246,8 @@ func (n *Private) reconnect(path string, waiter *proc.Process) *gatewayProcess {
 	if inside(func() (err error) { tun, err = openTun(); return err }) != nil {
 		return nil // An earlier agent's gateway has it, or it has ended.
 	}
-	defer unix.Close(tun)
+	closeTun := func() { _ = unix.Close(tun) }
+	defer func() { closeTun() }()
 	to, err := claimReport(path)
 	if err != nil {
 		return nil
@@ -274,14 +268,27 @@ func (n *Private) reconnect(path string, waiter *proc.Process) *gatewayProcess {
 	}
 	to.set(stateAt, byte(quiet))
 	gateway, err := n.liveGateway()
-	if err != nil || n.hand(gateway, tun, waiter, to) != nil {
+	if err != nil {
+		return nil
+	}
+	released := closeTun
+	closeTun = func() {}
+	if n.hand(gateway, tun, waiter, to, released) != nil {
 		return nil
 	}
 	return gateway
 }
 
 // hand gives the gateway a container. It never waits long for one that is starved.
-func (n *Private) hand(g *gatewayProcess, tun int, waiter *proc.Process, to report) error {
+//
+// The tun device must stay open until released is called, which it also is after an error. The last to close it takes the kernel's
+// lock on all networks. If that were the gateway, it could starve there, and no namespace could be made on the machine meanwhile.
+func (n *Private) hand(g *gatewayProcess, tun int, waiter *proc.Process, to report, released func()) error {
+	done, err := whenClosed(released)
+	if err != nil {
+		return err
+	}
+	defer done.Close()
 	may := reach{SparePods: n.SparePods != nil && n.SparePods()}
 	if may.SparePods {
 		n.checked.Do(func() {
@@ -297,11 +304,6 @@ func (n *Private) hand(g *gatewayProcess, tun int, waiter *proc.Process, to repo
 	if err != nil {
 		return err
 	}
-	done, err := closeLast(tun)
-	if err != nil {
-		return err
-	}
-	defer done.Close()
 	return waiter.Use(func(pidfd int) error {
 		_ = g.conn.SetWriteDeadline(time.Now().Add(mendEvery))
 		_, _, err := g.conn.WriteMsgUnix(message, unix.UnixRights(tun, pidfd, int(done.Fd()), int(to.Fd())), nil)
@@ -309,20 +311,17 @@ func (n *Private) hand(g *gatewayProcess, tun int, waiter *proc.Process, to repo
 	})
 }
 
-// closeLast keeps a tun device open until every copy of the returned file is closed. The last to close it takes the kernel's
-// lock on all networks. If that were the gateway, it could starve there, and no namespace could be made on the machine meanwhile.
-func closeLast(tun int) (done *os.File, _ error) {
-	kept, err := unix.FcntlInt(uintptr(tun), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return nil, os.NewSyscallError("fcntl", err)
-	}
+// whenClosed calls f once every copy of the returned file is closed, or at once after an error.
+func whenClosed(f func()) (*os.File, error) {
 	ended, done, err := os.Pipe()
 	if err != nil {
-		return nil, errors.Join(err, unix.Close(kept))
+		f()
+		return nil, err
 	}
 	go func() {
 		_, _ = ended.Read(make([]byte, 1))
-		_, _ = ended.Close(), unix.Close(kept)
+		_ = ended.Close()
+		f()
 	}()
 	return done, nil
 }

@@ -14,7 +14,7 @@ func TestTheAgentClosesADeviceAfterTheGatewayHas(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer watch.Close()
-	done, err := closeLast(int(device.Fd()))
+	done, err := whenClosed(func() { _ = device.Close() })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -23,7 +23,7 @@ func TestTheAgentClosesADeviceAfterTheGatewayHas(t *testing.T) {
 		_, err := watch.Read(make([]byte, 1))
 		return !os.IsTimeout(err)
 	}
-	if _ = device.Close(); closedWithin(20 * time.Millisecond) {
+	if closedWithin(20 * time.Millisecond) {
 		t.Error("the gateway's close was the last")
 	}
 	if _ = done.Close(); !closedWithin(time.Minute) {

@@ -79,6 +79,13 @@ func (p *Process) Wait() {
 	})
 }
 
+// Exited reports whether the process has exited. One whose handle has been closed is taken to have.
+func (p *Process) Exited() bool {
+	exited := true
+	_ = p.Use(func(pidfd int) error { exited = Readable(pidfd); return nil })
+	return exited
+}
+
 // Readable reports, without waiting, whether a read of the file would return at once.
 func Readable(fd int) bool {
 	for {

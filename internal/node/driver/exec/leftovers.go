@@ -58,7 +58,7 @@ func (l leftovers) String() string {
 func (d *Driver) endLeftovers(ctx context.Context) {
 	tick.Every(ctx, leftoverLook, func() {
 		for t := range d.live.all() {
-			if t.status().HasLeftovers() && t.looking.CompareAndSwap(false, true) {
+			if t.hasLeftovers() && t.looking.CompareAndSwap(false, true) {
 				go func() { // A look at a throttled process may wait for long.
 					defer t.looking.Store(false)
 					t.lookAtLeftovers(d.cfg.Reads)
@@ -66,6 +66,20 @@ func (d *Driver) endLeftovers(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// hasLeftovers reads no file for a container that has not run since it was last found to have none. The table's reading of its CPU time
+// may be a second old, which is too long for one whose leftovers get no grace.
+func (t *task) hasLeftovers() bool {
+	cpu := t.State().CPU
+	if cpu > 0 && cpu == t.noLeftoversAt && !t.record.KillLeftovers {
+		return false
+	}
+	has := t.status().HasLeftovers()
+	if !has {
+		t.noLeftoversAt = cpu
+	}
+	return has
 }
 
 func (t *task) lookAtLeftovers(reads *proc.Budget) {

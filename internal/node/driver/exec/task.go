@@ -25,6 +25,8 @@ type task struct {
 	failure atomic.Pointer[failure]     // The first.
 	filled  atomic.Pointer[func() bool] // See [Driver.NoteShortage].
 
+	noLeftoversAt time.Duration // Its CPU time. Only [Driver.endLeftovers] touches it.
+
 	looking atomic.Bool   // Whoever sets it may touch leftFor.
 	leftFor time.Duration // How long the processes that its command left behind have had.
 

@@ -46,3 +46,15 @@ func TestStoredOutputOutlivesItsRecordAndStaysItsPools(t *testing.T) {
 		equal(t, id, connect.CodeOf(err), connect.CodeNotFound)
 	}
 }
+
+func TestReadsThatWaitLeaveRoomForThoseThatDoNot(t *testing.T) {
+	s := &server{allowances: newAllowances()}
+	for i := range maxOutputWaits + maxOutputReads {
+		r := &pb.ReadLogsRequest{Wait: true}
+		if _, err := s.admitRead(r); err != nil || r.GetWait() != (i < maxOutputWaits) || r.GetLimit() != link.UsualLogChunk {
+			t.Fatalf("read %d became %v: %v", i, r, err)
+		}
+	}
+	_, err := s.admitRead(new(pb.ReadLogsRequest))
+	equal(t, "one more", connect.CodeOf(err), connect.CodeResourceExhausted)
+}

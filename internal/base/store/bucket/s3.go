@@ -17,6 +17,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/internal/base/store"
 )
@@ -126,28 +127,37 @@ func (s *s3) putInParts(ctx context.Context, key string, r io.Reader, size int64
 			_ = s.client.AbortMultipartUpload(ctx, s.bucket, key, upload)
 		}
 	}()
-	var parts []minio.CompletePart
-	buffer := make([]byte, max(partSize, size/maxParts+1))
-	for left := size; left > 0; left -= int64(len(buffer)) {
-		body, number := buffer[:min(left, int64(len(buffer)))], len(parts)+1
-		if err := fill(body, r); err != nil {
-			return err
-		}
-		var part minio.ObjectPart
-		err := insist(ctx, func() (err error) {
-			part, err = s.client.PutObjectPart(ctx, s.bucket, key, upload, number, sending(ctx, body), int64(len(body)), minio.PutObjectPartOptions{})
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		parts = append(parts, minio.CompletePart{PartNumber: number, ETag: part.ETag})
+	parts, err := s.sendParts(ctx, key, upload, r, size)
+	if err != nil {
+		return err
 	}
 	defer excuseSilence(ctx)()
 	return insist(ctx, func() error {
 		_, err := s.client.CompleteMultipartUpload(ctx, s.bucket, key, upload, parts, minio.PutObjectOptions{})
 		return err
 	})
+}
+
+// sendParts fills one buffer while it sends the other. Together they hold partSize.
+func (s *s3) sendParts(ctx context.Context, key, upload string, r io.Reader, size int64) ([]minio.CompletePart, error) {
+	each := max(partSize/2, size/maxParts+1)
+	buffers, parts := [...][]byte{make([]byte, each), make([]byte, each)}, make([]minio.CompletePart, (size+each-1)/each)
+	var last errgroup.Group
+	for i := range parts {
+		body := buffers[i%2][:min(each, size-int64(i)*each)]
+		unread := fill(body, r)
+		if err := last.Wait(); err != nil || unread != nil {
+			return nil, cmp.Or(err, unread)
+		}
+		last.Go(func() error {
+			return insist(ctx, func() error {
+				part, err := s.client.PutObjectPart(ctx, s.bucket, key, upload, i+1, sending(ctx, body), int64(len(body)), minio.PutObjectPartOptions{})
+				parts[i] = minio.CompletePart{PartNumber: i + 1, ETag: part.ETag}
+				return err
+			})
+		})
+	}
+	return parts, last.Wait()
 }
 
 func fill(body []byte, r io.Reader) error {

@@ -7,6 +7,7 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/mono"
 )
@@ -36,16 +37,20 @@ func (c *Core) sendOrder(now mono.Time, l *Link) {
 	if o.Brokers = nil; !slices.Equal(l.brokers, c.addresses) {
 		l.brokers, o.Brokers = c.addresses, c.addresses
 	}
-	if l.phase != serving {
-		o.Terms.Version = grant.Version{}
-	}
 	o.Terms.NoSqueeze, o.Terms.Sharing, o.Adrift = l.pool.rules.NoSqueeze, l.pool.rules.Sharing, c.adrift(now)
 	var by time.Time
 	if o.Terms.FitTo, by, o.Terms.Fit = l.pool.rules.Fit(l.rule, l.hello.Capacity, l.allocated); o.Terms.Fit {
 		o.Terms.FitWithin = max(0, by.Sub(c.wall))
 	}
+	if l.phase != serving || l.awaitsScheduler() && !o.Terms.Fit {
+		o.Terms.Version = grant.Version{}
+	}
 	l.conn.Order(o)
 }
+
+// awaitsScheduler reports whether a new link's target is zero only because its pool's scheduler has not been heard yet, as after an outage.
+// Its node is given no version, and so admits nothing. Given that zero, it would have to kill everything before its old hold ended.
+func (l *Link) awaitsScheduler() bool { return l.renewedAt == 0 && l.bound == policy.BoundNoScheduler }
 
 // takeStarts returns the starts that may go out now. The node's answers make room for the rest.
 func (c *Core) takeStarts(now mono.Time, l *Link) (taken []link.Start) {

@@ -18,6 +18,8 @@ const (
 
 	firstWait   = 50 * time.Millisecond
 	longestWait = 3 * time.Second
+	// The first eagerTries take about as long as a lease. While that may yet be saved, no wait is over eagerWait.
+	eagerTries, eagerWait = 40, time.Second
 	// steadyAfter is how long a link must last to count as a success.
 	steadyAfter = 3 * time.Second
 	// maxFormer bounds the brokers that are remembered after they have left the list.
@@ -80,6 +82,9 @@ func (d *Dialer) Next() (broker string, wait time.Duration) {
 	}
 	broker = d.order[d.next]
 	wait = min(firstWait<<min(d.failures/len(d.order)*2, 16), longestWait)
+	if d.failures < eagerTries {
+		wait = min(wait, eagerWait)
+	}
 	d.next++
 	d.failures++
 	return broker, wait/4 + time.Duration(d.rng.Int64N(int64(wait*3/4)))

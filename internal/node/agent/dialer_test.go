@@ -27,7 +27,11 @@ func TestFailedRoundsBackOffWithJitterToABound(t *testing.T) {
 	for try := range 100 {
 		broker, wait := d.Next()
 		d.Lost(broker, time.Millisecond) // A link that is refused at once is no success.
-		if waits[wait] = true; wait > longestWait || try > 6 && wait < longestWait/4 {
+		most := longestWait
+		if try < eagerTries {
+			most = eagerWait
+		}
+		if waits[wait] = true; wait > most || try > 6 && wait < most/4 {
 			t.Fatalf("try %d waits %v", try, wait)
 		}
 	}

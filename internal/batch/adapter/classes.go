@@ -106,7 +106,10 @@ func wishesOf(pod *corev1.Pod) wishes {
 type class struct {
 	key    string
 	filter placement.Filter
+	suits  func(*session.Node) bool // The part of filter that no pod's end can change.
 	pods   int
+	newest *pod
+	hint   hint
 	passed []bool // By the node's index. Nil unless the scheduler has lately turned down an offer.
 	until  mono.Time
 }
@@ -123,7 +126,7 @@ func (c *core) classify(p *pod) {
 		c.classes[w.key] = k
 	}
 	k.pods++
-	p.lent.class = k
+	k.newest, p.lent.class = p, k
 }
 
 func (c *core) declassify(p *pod) {
@@ -137,8 +140,12 @@ func (c *core) newClass(w wishes) *class {
 	k, affinity, tolerations := &class{key: w.key}, nodeaffinity.GetRequiredNodeAffinity(w.pod), w.pod.Spec.Tolerations
 	bars := func(t *corev1.Taint) bool { return t.Effect != corev1.TaintEffectPreferNoSchedule }
 	k.filter = func(n *session.Node) bool {
+		m, failed := c.machines[n.Grant.Node], n.Index < len(k.passed) && !k.passed[n.Index]
+		return !failed && m != nil && m.pods < m.slots && k.suits(n)
+	}
+	k.suits = func(n *session.Node) bool {
 		m := c.machines[n.Grant.Node]
-		if !n.Grant.TakesPods || m == nil || m.object == nil || m.pods >= m.slots || k.passed != nil && n.Index < len(k.passed) && !k.passed[n.Index] {
+		if !n.Grant.TakesPods || m == nil || m.object == nil {
 			return false
 		}
 		_, barred := scheduling.FindMatchingUntoleratedTaint(klog.Logger{}, m.object.Spec.Taints, tolerations, bars, true)
@@ -161,6 +168,7 @@ func (c *core) narrow(now mono.Time, k *class, passed []string) {
 
 func (c *core) tendClasses(now mono.Time) {
 	for key, k := range c.classes {
+		c.hintClass(now, k)
 		if k.passed != nil && k.until <= now {
 			k.passed = nil
 			c.lines.ReconsiderFilter(&k.filter)

@@ -33,6 +33,7 @@ type group struct {
 	members  []*pod // Those that are not finished, oldest first.
 	state    groupState
 	dirty    bool
+	hint     hint
 	// until is the end of a rest or, for the hoarder, of its patience.
 	until    mono.Time
 	gathered int // The most offers that it has had, while it is the hoarder.
@@ -123,7 +124,9 @@ func (c *core) tendGroup(now mono.Time, g *group) {
 			c.requeue(now, p, errOfferEnded)
 		}
 	}
-	switch n := g.census(); {
+	n := g.census()
+	c.hintGroup(now, g, n.eligible)
+	switch {
 	case n.bound > 0 || n.admitted >= g.size:
 		c.advance(now, g, started)
 	case n.placed >= g.size:

@@ -44,7 +44,7 @@ type lentPod struct {
 	answer func(error)
 
 	lingered bool      // See core.stop.
-	mourned  bool      // Its kill was given to core.mourn.
+	told     bool      // Its kill was given to core.tell.
 	reported bool      // Kubernetes shows its end.
 	finalAt  mono.Time // When its end was first to be shown.
 }
@@ -59,14 +59,14 @@ type lending struct {
 	awaited  int    // The offers that the scheduler has yet to look at.
 	binding  []*pod // The offers that it has asked to bind.
 	tendAt   mono.Time
-	// mourn, which must not block, is told of each kill, even of a pod that is gone.
-	mourn func(obituary)
+	// tell, which must not block, takes each kill, even of a pod that is gone, and each hint.
+	tell func(notice)
 }
 
 func newLending() lending {
 	return lending{
 		machines: map[string]*machine{}, classes: map[string]*class{}, teams: newTeams(), groups: newGroups(), offers: map[uid]*pod{},
-		mourn: func(obituary) {},
+		tell: func(notice) {},
 	}
 }
 
@@ -141,9 +141,9 @@ func (c *core) unqueue(now mono.Time, p *pod) {
 // reviewLent comes at the end of each review of a lent pod.
 func (c *core) reviewLent(p *pod) {
 	l := p.lent
-	if p.stage == ended && p.end.Reason.Kill() && !l.mourned {
-		l.mourned = true
-		c.mourn(obituary{l.namespace, l.name, p.uid, p.fate})
+	if p.stage == ended && p.end.Reason.Kill() && !l.told {
+		l.told = true
+		c.tell(notice{namespace: l.namespace, name: l.name, uid: p.uid, fate: p.fate})
 	}
 	if p.stage >= running || !p.wanted && !p.stage.live() {
 		c.declassify(p)

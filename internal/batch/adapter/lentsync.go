@@ -119,9 +119,9 @@ func (t *term) report(ctx context.Context, o *object, next plan) error {
 			return err
 		}
 	}
-	if !next.end.Reason.Kill() { // The core mourns those.
+	if !next.end.Reason.Kill() { // The core tells of those.
 		next.end = end
-		t.mourn(obituary{o.Namespace, o.Name, id, next.fate})
+		t.tell(notice{namespace: o.Namespace, name: o.Name, uid: id, fate: next.fate})
 	}
 	return t.wrote(o, t.api.Disrupt(ctx, o.Namespace, o.Name, o.UID, end))
 }

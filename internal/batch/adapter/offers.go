@@ -88,29 +88,30 @@ func (c *core) choose(now mono.Time, l ledger, id uid, nominee string, passed []
 	case p.stage.live() || p.stage.final():
 		return "", errNotWaiting
 	case p.stage == offered && c.lines.canKeep(p.turn.node) && slices.Contains(passed, p.turn.node.Grant.Node):
-		return c.take(now, p), nil
+		return c.take(now, p)
 	case p.stage == offered && nominee != p.turn.node.Grant.Node && slices.Equal(passed, []string{nominee}):
 		return "", errNoRoom // The nominee is that of an earlier offer.
 	}
 	// It goes through the line like any other, so that quotas, priorities and claims hold.
 	p.lent.parked = false
 	c.requeue(now, p, errOfferEnded)
+	c.classify(p)
 	c.narrow(now, p.lent.class, passed)
 	c.place(now, l, func() bool { return p.stage == queued && c.awaited < maxAwaited+askingSlack })
+	return c.take(now, p)
+}
+
+// take gives the scheduler the node of a pod's offer, if it has one that it may take.
+func (c *core) take(now mono.Time, p *pod) (string, error) {
 	if p.stage != offered || p.turn.held {
 		return "", errNoRoom
 	}
-	return c.take(now, p), nil
-}
-
-// take notes that the scheduler has taken a pod's offer, and returns its node.
-func (c *core) take(now mono.Time, p *pod) string {
 	p.turn.chosen, p.turn.until = true, now.Add(offerLife)
 	if p.lent.wishes.claims {
 		p.turn.until = now.Add(volumesWithin)
 	}
 	c.account(p)
-	return p.turn.node.Grant.Node
+	return p.turn.node.Grant.Node, nil
 }
 
 // bind takes the scheduler's call to bind a pod. answer is called once, unless the session ends first.

@@ -10,6 +10,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/kube/kubeapi"
 )
 
@@ -97,11 +98,15 @@ func statusOf(pod *corev1.Pod, f fate, pool string, now metav1.Time) (*corev1.Po
 			message = "some nodes of pool " + pool + " do not allow " + f.barred + ", and no other has lent room for it yet"
 		}
 		if f.lacks > 0 {
-			message += fmt.Sprintf(": the pods before it were killed for memory that could not be freed in time, so it needs one that can hold %v in small pages", f.lacks)
+			message += ": " + lacksSmallPages(f.lacks)
 		}
 		return waitingStatus(pod, "WaitingForCapacity", message)
 	}
 	return &pod.Status, event{}
+}
+
+func lacksSmallPages(need grant.Bytes) string {
+	return fmt.Sprintf("the pods before it were killed for memory that could not be freed in time, so it needs a node that can hold %v in small pages", need)
 }
 
 // onNode starts the message of a pod that has run.

@@ -44,18 +44,18 @@ const (
 // term acts on Kubernetes for one session. Nothing is carried from one term to the next.
 type term struct {
 	*Adapter
-	api        *kubeapi.Client
-	session    api.Session
-	ctx        context.Context
-	end        context.CancelFunc
-	queue      workqueue.TypedRateLimitingInterface[uid] // It holds each pod at most once.
-	shared     *lru.Cache
-	services   *cache.Expiring
-	events     map[string]*rate.Limiter // By type, so that starts can't crowd out warnings.
-	warn       rate.Sometimes
-	found      grant.Cursor // What was stored when the term began.
-	node       *virtualNode
-	obituaries chan obituary
+	api      *kubeapi.Client
+	session  api.Session
+	ctx      context.Context
+	end      context.CancelFunc
+	queue    workqueue.TypedRateLimitingInterface[uid] // It holds each pod at most once.
+	shared   *lru.Cache
+	services *cache.Expiring
+	events   map[string]*rate.Limiter // By type, so that starts can't crowd out warnings.
+	warn     rate.Sometimes
+	found    grant.Cursor // What was stored when the term began.
+	node     *virtualNode
+	notices  chan notice
 
 	// The client's lock guards the rest.
 	core     *core
@@ -86,7 +86,7 @@ func newTerm(a *Adapter, now mono.Time, opened *api.Opened) *term {
 	t.ctx, t.end = context.WithCancel(a.ctx)
 	t.core = newCore(now, opened, t.queue.Add)
 	t.hasLent, t.hasVirtual = a.options.Lent == nil, a.options.NoVirtualNode
-	t.obituaries, t.core.mourn = make(chan obituary, maxObituaries), t.mourn
+	t.notices, t.core.tell = make(chan notice, maxNotices), t.tell
 	t.node = &virtualNode{term: t, renewedAt: time.Now()}
 	return t
 }
@@ -113,8 +113,8 @@ func (t *term) run() {
 	}
 	if t.options.Lent != nil && t.learnTeams() {
 		parts.Go(t.followTeams)
-		for range mourners {
-			parts.Go(t.keepMourning)
+		for range tellers {
+			parts.Go(t.keepTelling)
 		}
 		parts.Go(func() { t.api.FollowNodes(t.ctx, watchPatience, realNodes{t}) })
 		parts.Go(func() { t.follow(LentPods, lentPods{t}) })

@@ -39,6 +39,11 @@ func moveRequests(pod *corev1.Pod) error {
 	pinReferences(pod)
 	for path, c := range containers(spec) {
 		want := r.wanted(path+".resources", &c.Resources)
+		if _, moved := c.Resources.Requests[lentpod.Memory]; moved && spec.Resources != nil { // It may carry the pod's share, which is no limit.
+			setReal(&c.Resources, 0)
+			setNames(&c.Resources, want)
+			continue
+		}
 		setLent(&c.Resources, grant.Resources{CPU: cmp.Or(want.CPU, fallback.CPU), Memory: cmp.Or(want.Memory, fallback.Memory)})
 	}
 	if !whole.IsZero() { // A pod's own resources can't have other names, so its first container carries what the containers leave.

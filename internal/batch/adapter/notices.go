@@ -15,30 +15,31 @@ import (
 )
 
 const (
-	// maxObituaries holds the kills of a surge over a whole cluster. Past it, the reason is only in the ledger.
-	maxObituaries = 1 << 15
-	// mourners bounds the calls in flight for them, so that a surge's events don't hold up its reports.
-	mourners = 8
+	// maxNotices holds the kills of a surge over a whole cluster. Past it, the reason is only in the ledger.
+	maxNotices = 1 << 15
+	// tellers bounds the calls in flight for them, so that a surge's events don't hold up its reports.
+	tellers = 8
 )
 
-// obituary is the kill of a lent pod. The pod is deleted, with its status and its logs, so events tell its owner.
-type obituary struct {
+// notice is what events are to tell a lent pod's owner. Mostly that is a kill, since the pod is deleted, with its status and its logs.
+type notice struct {
 	namespace, name string
 	uid             uid
 	fate
+	waitsFor string // If it is set, the pod is not dead but waiting.
 }
 
-func (t *term) mourn(o obituary) {
+func (t *term) tell(o notice) {
 	select {
-	case t.obituaries <- o:
+	case t.notices <- o:
 	default:
 	}
 }
 
-func (t *term) keepMourning() {
+func (t *term) keepTelling() {
 	for {
 		select {
-		case o := <-t.obituaries:
+		case o := <-t.notices:
 			t.publish(o)
 		case <-t.ctx.Done():
 			return
@@ -46,7 +47,11 @@ func (t *term) keepMourning() {
 	}
 }
 
-func (t *term) publish(o obituary) {
+func (t *term) publish(o notice) {
+	if o.waitsFor != "" {
+		t.record(o, event{corev1.EventTypeWarning, "NoLentCapacity", o.waitsFor})
+		return
+	}
 	message := o.end.Detail
 	if o.stage == ended {
 		message = fmt.Sprintf("Sublet ended it on node %s: %s. For its last output: sublet logs %s", o.node, o.end.Detail, o.container)
@@ -65,7 +70,7 @@ func (t *term) publish(o obituary) {
 }
 
 // record names the event for its pod and reason, so that it is there once, however many adapters report the kill.
-func (t *term) record(o obituary, e event) {
+func (t *term) record(o notice, e event) {
 	ctx, cancel := context.WithTimeout(t.ctx, kubeapi.CallTimeout)
 	defer cancel()
 	news := e.about(&corev1.Pod{ObjectMeta: metav1.ObjectMeta{Namespace: o.namespace, Name: o.name, UID: types.UID(o.uid)}}, t.name)

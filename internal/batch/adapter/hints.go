@@ -1,0 +1,58 @@
+package adapter
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/mono"
+)
+
+// hintAfter is how long pods wait before one of them is told that no other pod's end would help. The rest of its class or group
+// are not, so that waiting still costs no writes.
+const hintAfter = time.Minute
+
+// hint is when a class or a group is next looked at. It is zero before the first look, and negative once it was told.
+type hint mono.Time
+
+func (h *hint) due(now mono.Time) bool {
+	if *h < 0 || hint(now) < *h {
+		return false
+	}
+	first := *h == 0
+	*h = hint(now.Add(hintAfter))
+	return !first
+}
+
+func (c *core) give(h *hint, p *pod, why string) {
+	*h = -1
+	c.tell(notice{namespace: p.lent.namespace, name: p.lent.name, uid: p.uid, waitsFor: why})
+}
+
+func (c *core) hintClass(now mono.Time, k *class) {
+	p := k.newest
+	if !k.hint.due(now) || p.stage != queued || p.lent.class != k {
+		return
+	}
+	switch team := p.spec.Team; {
+	case !c.teams.roster.Terms(team).Quota.Admits(p.request):
+		c.give(&k.hint, p, fmt.Sprintf("it needs %v, which is more than the whole quota of team %s", p.request, team))
+	case !slices.ContainsFunc(c.lines.nodes, func(n *session.Node) bool { return n != nil && p.request.Fits(n.Grant.Target) && k.suits(n) }):
+		c.give(&k.hint, p, fmt.Sprintf("it needs %v, and no node that its selectors and tolerations allow lends that much now", p.request))
+	case p.aside && p.lacks > 0:
+		c.give(&k.hint, p, lacksSmallPages(p.lacks))
+	}
+}
+
+func (c *core) hintGroup(now mono.Time, g *group, eligible int) {
+	if g.state != resting || eligible == 0 || !g.hint.due(now) {
+		return
+	}
+	switch p := g.members[0]; {
+	case eligible < g.size:
+		c.give(&g.hint, p, fmt.Sprintf("its group has %d of its %d pods", eligible, g.size))
+	case !c.couldFit(g):
+		c.give(&g.hint, p, fmt.Sprintf("the %d pods of its group need more than the pool lends now, or than its team's quota", g.size))
+	}
+}

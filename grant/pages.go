@@ -1,10 +1,12 @@
 package grant
 
+import "math"
+
 // PageRoom is the largest request of one more container whose memory a node could free in time for its services. That depends on
 // the container's pages, since a small page costs 18 times as much to free as its share of a huge one.
 // It is zero if the node does not say, and never otherwise.
 type PageRoom struct {
-	Small Bytes // If all of its memory stays in small pages.
+	Small Bytes // If its memory stays in small pages, up to the node's [Outlook.SmallPages].
 	Huge  Bytes // If UsualHuge of it turns huge.
 }
 
@@ -15,11 +17,7 @@ const UsualHuge = 0.97
 const usualBargain = 1 / (1 - UsualHuge + UsualHuge/18)
 
 // For returns the room for a container like one whose request costs as much to free as so many small pages.
-// With zero for those, it is taken to be like most programs.
 func (r PageRoom) For(request, small Bytes) Bytes {
-	if small <= 0 {
-		return r.Huge
-	}
 	// The room is the memory that no service can claim, plus what the container frees in the time that a surge leaves.
 	part := (float64(request)/float64(small) - 1) / (usualBargain - 1)
 	return r.Small + Bytes(min(max(part, 0), 1)*float64(r.Huge-r.Small))
@@ -29,11 +27,20 @@ func (r PageRoom) For(request, small Bytes) Bytes {
 func (o *Outlook) Alone() PageRoom { return PageRoom{o.SmallPages, o.HugePages} }
 
 // Admits reports whether the node has room for a container's pages, beside others that were just sent and request so much.
-// small is as in [PageRoom.For]. A program may use far less than it requests, so none needs more than a part of an empty node's room.
+// small is as in [PageRoom.For]. A program may use far less than it requests, so any can be tried on a node that is all but empty.
 func (o *Outlook) Admits(request, small, sent Bytes) bool {
-	most := o.Alone().For(request, small) * 3 / 4
 	if small <= 0 {
-		most = o.HugePages / 2
+		return request <= o.Largest(sent)
 	}
-	return o.Room == PageRoom{} || min(request, most)+sent <= o.Room.For(request, small)
+	return o.Room == PageRoom{} || request+sent <= o.Room.For(request, small) || o.Room.Huge-sent >= o.HugePages*3/4 && o.Room.Small >= o.SmallPages*3/4
+}
+
+// Largest returns the largest request that Admits allows a container whose pages are not known. A quarter of them are taken to
+// stay small, which is the mean of a mixed fleet. A node that has two thirds of its room left tries any.
+func (o *Outlook) Largest(sent Bytes) Bytes {
+	room := o.Room.For(4, 1) - sent
+	if o.Room == (PageRoom{}) || room >= o.Alone().For(4, 1)*2/3 {
+		return math.MaxInt64
+	}
+	return max(0, room)
 }

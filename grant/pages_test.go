@@ -8,7 +8,7 @@ func TestTheRoomForATaskDependsOnItsPages(t *testing.T) {
 		request, small, sent Bytes
 		want                 bool
 	}{
-		{8, 0, 0, true}, {9, 0, 0, false}, {6, 0, 4, false},
+		{3, 0, 0, true}, {4, 0, 0, false}, {3, 0, 1, false},
 		{2, 2, 0, true}, {3, 3, 0, false}, {3, 1, 0, true},
 	} {
 		if got := o.Admits(c.request*GiB, c.small*GiB, c.sent*GiB); got != c.want {

@@ -16,6 +16,8 @@ type Constraint struct {
 	session.Needs
 	Refusers *Refusers // Optional. They may change between the Placer's calls.
 	Filter   *Filter   // Optional.
+	// Pages is the small pages that the task is expected to hold, if that is known. It waits for a node with room for them.
+	Pages grant.Bytes
 }
 
 // Allows reports whether a task can use a node.
@@ -96,11 +98,11 @@ func (p *Placer[T]) passOver(l *lane, found []*node) []*node {
 	if len(found) == 0 {
 		return nil
 	}
-	if found = slices.DeleteFunc(found, l.shuns); len(found) > 0 {
+	if found = slices.DeleteFunc(found, func(n *node) bool { return !l.mayUse(n) }); len(found) > 0 {
 		return found
 	}
 	for _, n := range p.nodes {
-		if n.claim == nil && l.Request.Fits(n.Free) && !l.shuns(n) {
+		if n.claim == nil && l.Request.Fits(n.Free) && l.mayUse(n) {
 			return append(found, n)
 		}
 	}

@@ -60,7 +60,7 @@ type place struct {
 
 // fits reports whether the lane's tasks can have some room, on a node if that is not nil.
 func (p *place) fits(room grant.Resources, on *node) bool {
-	return p.request.Fits(room) && (!p.constrained || on == nil || !p.lane.shuns(on))
+	return p.request.Fits(room) && (!p.constrained || on == nil || p.lane.mayUse(on))
 }
 
 const (

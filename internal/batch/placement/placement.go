@@ -57,6 +57,7 @@ type node struct {
 	tookAt    mono.Time       // When it last took a task.
 	exempt    bool            // A claim on it got nowhere, so it can't be claimed until it has taken a task.
 
+	pacing pacing
 	losses losses
 	usual  grant.Resources // The mean request of its latest tasks, by how long they run.
 	weight float64         // Of that mean, in seconds.
@@ -89,6 +90,7 @@ type Placer[T any] struct {
 	fresh   fifo[*lane] // Lanes that may fit a node that has not grown.
 	claimed []*node
 	run     run
+	paced   fifo[pacedNode]
 
 	lent      grant.Resources // The sum of the nodes' targets.
 	lenders   int             // The nodes that lend anything. One that has left stays in nodes.
@@ -205,7 +207,8 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 		p.nodes = append(p.nodes, &node{index: len(p.nodes)})
 	}
 	n := p.nodes[index]
-	grew := !room.Free.Fits(n.Free)
+	room.Free = n.pacing.free(&room)
+	grew := !room.Free.Fits(n.Free) || room.Outlook.Room.Small > n.Outlook.Room.Small || room.Outlook.Room.Huge > n.Outlook.Room.Huge
 	if room.isOlder() != n.older {
 		p.indexOf(n).remove(n)
 		n.older, grew = !n.older, true
@@ -241,6 +244,7 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 // It returns false when nothing more fits.
 func (p *Placer[T]) Next(now mono.Time) (task T, node int, ok bool) {
 	p.tend(now)
+	p.endPacing(now)
 	for {
 		l, n := p.matchInRuns(now)
 		if l == nil {
@@ -256,6 +260,7 @@ func (p *Placer[T]) Next(now mono.Time) (task T, node int, ok bool) {
 		t := l.head
 		p.Remove(t)
 		n.took(now, l)
+		p.pace(now, n, l)
 		if n.claim == nil {
 			p.indexOf(n).update(n)
 		}

@@ -175,7 +175,7 @@ func (n *node) owes(l, next *lane, lean, slack float64) bool {
 	if l.Priority > next.Priority {
 		overdue = l.tasks
 	}
-	if overdue == 0 || !l.Request.Fits(n.Target) || l.shuns(n) {
+	if overdue == 0 || !l.Request.Fits(n.Target) || l.shuns(n) || !l.pagesFitAlone(n) {
 		return false
 	}
 	if l.Priority == next.Priority && !l.Request.Fits(n.Free) && copies(n.usual, l.Request) >= likeShare {
@@ -183,7 +183,7 @@ func (n *node) owes(l, next *lane, lean, slack float64) bool {
 	}
 	// A claim leaves a node's free room idle until the task fits. So the further a node is from that, the fewer
 	// claims a lane may already have for it to be worth claiming.
-	near, choosy := min(1, copies(n.Free, l.Request)), choosiness
+	near, choosy := min(1, copies(n.Free, l.Request), l.pageCopies(n)), choosiness
 	if lean <= 0 {
 		choosy /= 1 + urgency*max(0, float64(cutoff-l.head.number)/slack)
 	}

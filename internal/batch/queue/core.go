@@ -61,6 +61,7 @@ type Core struct {
 	inPhase    [phases]int      // That of gone means nothing.
 	backoffs   backoffs
 	finder     session.Finder
+	programs   map[program]*programPages
 	// refusedTasks has a task for each set of refusers, by when to look at that next.
 	refusedTasks backoffs
 	// nodesUnseenUntil is when a node that this session has not seen can no longer have lent within otherNodesPatience.
@@ -92,8 +93,7 @@ func NewCore(queue string, observer Observer) *Core {
 		observer = Unobserved{}
 	}
 	placer := placement.New[*task]()
-	placer.ConstraintOf = (*task).constraint
-	return &Core{
+	c := &Core{
 		observer: observer, placer: placer, queue: queue, next: 1,
 		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(job),
 		jobs: jobs{open: map[TaskID]*job{}, dependents: map[TaskID][]*job{}}, usage: map[UsageKey]*pb.Usage{},
@@ -101,6 +101,8 @@ func NewCore(queue string, observer Observer) *Core {
 		collection: collection{backlog: newBacklog(), collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}, strays: map[TaskID]*container.Record{}},
 		specs:      specs{held: map[TaskID]*container.Spec{}, reserved: map[int]grant.Resources{}},
 	}
+	placer.ConstraintOf = c.laneOf
+	return c
 }
 
 // Attach gives the Core the session that it handles, before that is first stepped. Ends come before [Core.Ready] does,
@@ -249,6 +251,8 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 			c.Changed(now, node)
 			c.enqueue(t, c.placer.PutBack)
 			return
+		case c.divertForPages(now, t, node):
+			c.Changed(now, node)
 		case c.specOf(t) == nil:
 			c.pick(t, index)
 		case c.divertIfTooOld(t, node):
@@ -372,6 +376,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	if present && t.startedAt != 0 {
 		c.placer.Ended(now, t.nodeIndex, t.shape, now.Sub(t.startedAt), r.End.Reason)
 	}
+	c.learnPages(now, t, &r.End)
 	if r.End.Reason.Disrupted() || t.learnOutgrowth(r.End) {
 		t.Kills++
 		c.counts.Kills++

@@ -27,6 +27,8 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_NO_SESSION, "the scheduler has no session with the brokers, or hears from none, so it can neither start the task nor tell whether it runs"
 	case c.fitsNowhere(now, t):
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, c.explainSmallPages(now, t)
+	case c.explainHeld(now, t) != "":
+		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, c.explainHeld(now, t)
 	case t.phase == backingOff && t.unheldAt != 0:
 		return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf("it needs at least %v in small pages, and other tasks hold the room on the nodes that can hold that", c.need(now, t))
 	case t.phase == backingOff && t.filledDisk():
@@ -98,6 +100,8 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, detail
 	case !c.session.Admits(request):
 		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, "the pool's containers request all of the total that its policy allows"
+	case c.explainPages(t) != "":
+		return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, c.explainPages(t)
 	case lagging > 0:
 		return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf(
 			"the nodes that have room for it (%d) get no task until the output of earlier ones has been copied from them, which lags", lagging)

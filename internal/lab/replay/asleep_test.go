@@ -27,7 +27,7 @@ fleet:
 batch:
   per_hour: backlog
   tasks:
-    - {share: 1, cpu: 1, memory: 2Gi, median: 20s, sigma: 0, max: 20s, huge: 0}
+    - {share: 1, cpu: 1, memory: 2Gi, median: 25s, sigma: 0, max: 25s, huge: 0}
 %s`, cpu, memory, faults)}
 }
 

@@ -72,9 +72,10 @@ func TestAWipedNodeLendsAgainSoonAfterTheLastFault(t *testing.T) {
 }
 
 func TestTheEnvelopeAloneKeepsThePromisesUnderAHostilePlanner(t *testing.T) {
-	for seed, broken := range map[uint64]string{12200043: "^restore on spikes-", 12200887: "^restore on jump-"} {
-		_, err := DrawSurge(seed).Hostile().onKinderMachine().Run(t.Context(), Options{})
-		knownbug.Shows(t, "hostile-planner-breaks-through", broken, err)
+	for _, seed := range []uint64{12200043, 12200887} {
+		if _, err := DrawSurge(seed).Hostile().onKinderMachine().Run(t.Context(), Options{}); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
@@ -82,11 +83,13 @@ func TestVictimsWithSmallPagesAreGoneBeforeTheLeaseHasFaded(t *testing.T) {
 	if _, err := Draw(3408770).onKinderMachine().Run(t.Context(), Options{}); err != nil {
 		t.Errorf("with pages that were made huge: %v", err)
 	}
-	_, err := Draw(3408770).WithoutOvercommit().onColdHost().Run(t.Context(), Options{})
-	knownbug.Shows(t, "victims-outlast-the-fade", "^over_grant on ", err)
+	if _, err := Draw(3408770).WithoutOvercommit().onColdHost().Run(t.Context(), Options{}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestSweepsKeepWithinTheGrantOfAnAgentThatHasJustRestarted(t *testing.T) {
-	_, err := Draw(3414846).WithoutOvercommit().onColdHost().Run(t.Context(), Options{})
-	knownbug.Shows(t, "sweeps-outlast-the-grant", "^over_grant on .* batch used", err)
+	if _, err := Draw(3414846).WithoutOvercommit().onColdHost().Run(t.Context(), Options{}); err != nil {
+		t.Error(err)
+	}
 }

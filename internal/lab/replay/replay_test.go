@@ -223,6 +223,7 @@ func TestAGateHoldsMessagesAndKeepsTheirOrder(t *testing.T) {
 
 func TestSeparateClustersAddUpToTheFleet(t *testing.T) {
 	s := steady(t, 30)
+	s.Batch.Lines[0].Huge = new(0.97) // Each cluster would otherwise learn something else of the tasks' pages.
 	whole, dealt := mustRun(t, s, Options{CPUs: 1}), mustRun(t, s, Options{CPUs: 1, Clusters: 3})
 	if dealt.Err() != nil || dealt.Clusters != 3 || dealt.Ceiling != whole.Ceiling || math.Abs(dealt.Harvest-whole.Harvest) > 0.02 {
 		t.Errorf("%v; harvest %v of %v, against %v of %v", dealt.Err(), dealt.Harvest, dealt.Ceiling, whole.Harvest, whole.Ceiling)

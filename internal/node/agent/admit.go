@@ -91,7 +91,7 @@ func (c *Core) admit(now mono.Time, s *link.Start, stops []container.ID) contain
 	if !allocated.Fits(c.honoured(now)) {
 		return container.NoRoom
 	}
-	if most := c.decision.MostStarts; most > 0 && c.starts >= most {
+	if most := c.decision.MostStarts; most > 0 && c.starts >= most || !c.decision.Outlook.Admits(s.Spec.Request.Memory, 0, 0) && s.Spec.Request.Memory > c.decision.Outlook.Room.Huge {
 		return container.Overloaded
 	}
 	if err := c.host.Start(s.ID, s.Spec); errors.Is(err, host.ErrNotAllowed) {

@@ -4,6 +4,7 @@ package agent
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -86,8 +87,12 @@ func New(cfg Config, h host.Host, policy planner.Maker, out Out) *Core {
 		armed.Sharing = grant.DefaultSharing
 	}
 	c.terms.Sharing, c.decision.Sharing = armed.Sharing, armed.Sharing
+	c.decision.SurgedAt = armed.SurgedAt
 	c.count(h.Containers())
 	c.amount = c.allocated
+	if !c.allocated.IsZero() { // The last agent's limit holds until this one has written its own, and its sweeps may use all of that.
+		c.inForce = math.MaxInt64
+	}
 	if armed.GoneBy != 0 {
 		why := container.End{Reason: container.LeaseExpired, Detail: "a lease on the node had not been renewed, and the agent that knew whose it was had stopped"}
 		for _, k := range h.Containers() {
@@ -163,7 +168,9 @@ func (c *Core) decide(containers []host.Container) {
 	d.Evict, d.Deadline, d.Sharing = d.Evict[:0], c.deadline(c.stepped), c.terms.Sharing
 	if c.blind = c.host.Sample(&c.reading); c.blind == nil {
 		c.sample, c.reading = c.reading, c.sample
+		room := d.Outlook.Room
 		c.policy.Decide(&c.sample, containers, d)
+		c.peer.news = c.peer.news || d.Outlook.Room != room
 		c.starts = 0
 	}
 	if _, shut := c.shut(); shut || c.leaving {
@@ -238,7 +245,8 @@ func (c *Core) enforce(now mono.Time) {
 // arm tells the keeper, and so also the next agent, of the lease.
 func (c *Core) arm() {
 	c.host.Arm(host.Watch{Beat: c.stepped, LeaseStart: c.leaseStart, Lease: c.lease, Reserve: c.decision.Usage.Reserve.Memory,
-		Used: c.decision.Usage.Services.Memory, WakeAt: c.decision.Limits.WakeAt, GoneBy: c.goneBy(), Sharing: c.decision.Sharing})
+		Used: c.decision.Usage.Services.Memory, WakeAt: c.decision.Limits.WakeAt, GoneBy: c.goneBy(), Sharing: c.decision.Sharing,
+		SurgedAt: c.decision.SurgedAt})
 }
 
 // goneBy returns [host.Watch.GoneBy]. A broker says when a container's own lease runs out, but not how long that one holds.

@@ -98,6 +98,8 @@ func (c *Core) evictForLease(now mono.Time, lead time.Duration) {
 	if c.holding(now) {
 		// Whatever lies above the target is there only for work, and would follow every end down until the fade begins.
 		amount = amount.Min(c.terms.Target)
+	} else { // Little is lost by being early now, so allow for a surge in which the victims can't be hurried.
+		lead = max(lead, min(c.decision.SlowestClearTime, c.lease.Hold/2))
 	}
 	c.shed(now, c.lease.Fade(amount, age+lead), why, 0)
 	if age > c.lease.Hold {

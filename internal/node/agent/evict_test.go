@@ -34,11 +34,9 @@ func TestWorkThatFitsRunsOnWhenEveryCoreIsRequested(t *testing.T) {
 	s := newStoryRequesting(t, size(16, 64), size(6, 38), 16*grant.Core)
 	s.fill(5, container.Spec{Request: size(1, 4)})
 	s.growTo(41 * grant.GiB)
-	var broken error
 	if s.run(5 * time.Second); len(s.ends) > 0 {
-		broken = fmt.Errorf("with 3 GiB to spare, %d were killed: %s", len(s.ends), s.ends[0].End.Detail)
+		t.Errorf("with 3 GiB to spare, %d were killed: %s", len(s.ends), s.ends[0].End.Detail)
 	}
-	knownbug.Shows(t, "packed-node-kills-what-fits", "more than could be freed in time", broken)
 }
 
 func TestOneSuddenShortageCostsOneKill(t *testing.T) {

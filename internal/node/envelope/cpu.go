@@ -1,8 +1,6 @@
 package envelope
 
 import (
-	"cmp"
-
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
@@ -25,20 +23,19 @@ func (e *Envelope) clampCPU(s *host.Sample, v victims, l *host.Limits) {
 	l.CPU = min(l.CPU, milli(min(quota(&e.Load), e.ceiling.at(s.At))), s.Capacity.CPU)
 	e.breaker.taken = 0
 	if l.Hurry {
-		e.hurriedAt, e.breaker.taken = cmp.Or(e.hurriedAt, s.At), min(v.busy, e.Loan.capacity)
-		l.CPU = min(l.CPU, milli(e.breaker.idle/2-v.count))
+		e.breaker.taken = min(v.Busy, e.Cores)
+		l.CPU = min(l.CPU, milli(e.breaker.idle/2-v.Count))
 	} else {
-		e.hurriedAt = 0
 		l.CPU -= milli(v.killed * e.idlePace())
 	}
-	if e.stalled() && v.count > 0 {
-		e.breaker.taken = e.Loan.capacity
+	if e.Stalled() && v.Count > 0 {
+		e.breaker.taken = e.Cores
 	}
-	if l.Hurry && e.hurts(v.count) {
+	if l.Hurry && e.hurts(v.Count) {
 		e.breaker.trip(s.At)
 	}
 	if e.last.Clearing && !l.Clearing { // A held start is a bad spell too.
-		e.breaker.spell.mark(e.heldAt, s.At)
+		e.breaker.spell.mark(e.HeldAt, s.At)
 		e.breaker.trip(s.At)
 	}
 	if l.CPU < 0 || e.breaker.open(s.At) {

@@ -4,39 +4,33 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
 )
 
 // Every deadline of the first promise comes out of Restore.
 const (
 	// Restore is the longest that a service may go without what it requested.
-	Restore = 2 * time.Second
+	Restore = reclaim.Restore
 	// Patience is how long the agent may be silent before the keeper takes over: two missed steps and half of a third.
 	Patience = 5 * host.Step / 2
-	// killLatency is the time from memory crossing Limits.WakeAt until a victim's first page is free.
-	killLatency = 25 * time.Millisecond
-	// longestTeardown is the most that one container may cost to free. A process frees its memory on one core.
-	longestTeardown = 1250 * time.Millisecond
 	// BlindFor is how long batch may stay on a machine that can't be read or limited.
-	BlindFor = Restore - longestTeardown - killLatency - host.Step
-	// recovery is the part of Restore that a reclaim may plan to use. A look may be a step late, and so may the next.
-	recovery = Restore - 2*host.Step
-	// catchUp is the part of that in which services work off what a reclaim queued.
-	catchUp = recovery - host.Step
-	// lookAhead is how much of the services' growth a kill makes room for: a step until the next look, and as much again
+	BlindFor = Restore - reclaim.LongestTeardown - reclaim.KillLatency - host.Step
+	// lookAhead is how much of the services' growth is not offered: a step until the next look, and as much again
 	// in case that is late.
 	lookAhead = 2 * host.Step
-	// stuckAfter is how long a victim may give nothing back before another is taken, which then has the other half.
-	stuckAfter = recovery / 2
 	// doubtfulFor is how long batch may run while it may be crowding the services. Finding that out takes as long again.
 	doubtfulFor = Restore / 2
 	// calm is how long services must go undisturbed for one bad spell to be over.
 	calm = time.Second + 2*host.Step
 )
 
+// Services leave at least this share of the machine idle, and these cores, in [reclaim.AnySurge].
+const leastIdleShare, leastIdleCores = 1 - reclaim.HighestLoad, reclaim.LeastIdleCores
+
 // These fail to compile if the parts outgrow the whole.
 const (
-	_ = uint(Restore - (Patience + host.Step + killLatency + longestTeardown))
-	_ = uint(host.LongestHold - (host.Step + killLatency + longestTeardown))
+	_ = uint(Restore - (Patience + host.Step + reclaim.KillLatency + reclaim.LongestTeardown))
+	_ = uint(host.LongestHold - (host.Step + reclaim.KillLatency + reclaim.LongestTeardown))
 	_ = uint(Restore - (host.LongestHold + host.Step))
 )
 
@@ -51,9 +45,7 @@ const (
 	// mostOverdrawn is how long allocations may pass three times the idle CPU. A restart may need toConfirm to see it, and
 	// the victims need time to go.
 	mostOverdrawn = time.Minute - toConfirm - Restore
-	// overdrawnFor is when the rounds for that begin.
-	overdrawnFor = mostOverdrawn - mostRounds*RoundEvery
-	toConfirm    = 5 * time.Second
+	toConfirm     = 5 * time.Second
 	// overdue is how long a victim may take at idle priority.
 	overdue = 4 * time.Second
 )

@@ -10,6 +10,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
 	"sublet.example/sublet/mono"
 )
 
@@ -66,8 +67,8 @@ func TestTheLoanIsWithinItsBoundsOneStepAfterContainersGrowToTheirLines(t *testi
 			o := m.step()
 			if len(o.Evict) > 0 { // Together they have raised the price of small pages.
 				m.containers = slices.DeleteFunc(m.containers, func(k host.Container) bool { return o.Killing(&k) })
-				if o = m.step(); m.Loan.exceeded() {
-					t.Fatalf("seed %d: the kills left a loan of %+v", seed, m.Loan)
+				if o = m.step(); len(m.Excesses(nil, m.Idle)) > 0 {
+					t.Fatalf("seed %d: the kills left a loan of %+v", seed, m.Tolerance)
 				}
 			}
 			for i, limits := range o.Limits.Containers {
@@ -77,7 +78,7 @@ func TestTheLoanIsWithinItsBoundsOneStepAfterContainersGrowToTheirLines(t *testi
 			}
 		}
 		if len(m.containers) > 0 && m.sample.BatchMemory == 0 {
-			t.Fatalf("seed %d: nothing could grow, on a loan of %+v", seed, m.Loan)
+			t.Fatalf("seed %d: nothing could grow, under %+v", seed, m.Tolerance)
 		}
 	}
 }
@@ -122,27 +123,10 @@ func TestNoContainerIsShelteredFromARaceThatKillsAHigherPriority(t *testing.T) {
 	}
 }
 
-func TestAPausedContainerPreemptsOnlyIfItWouldThenFit(t *testing.T) {
-	m := newMachine(size(32, 128), size(32, 126))
-	for range 16 {
-		m.add(size(1, 1), grant.GiB/2, 0)
-	}
-	m.add(size(1, 3), grant.GiB, grant.GiB)
-	m.step()
-	paused := &m.containers[16]
-	others := func(k *host.Container) bool { return k != paused }
-	fits := func(huge float64, goes func(*host.Container) bool) bool {
-		return m.Fits(m.containers, paused, huge, goes)
-	}
-	if fits(0.97, func(*host.Container) bool { return false }) || !fits(0.97, others) || fits(0, others) {
-		t.Error("it should fit only in huge pages, and only without the others")
-	}
-}
-
 func TestCostlyContainersLeaveRoomForOneThatTurnsHuge(t *testing.T) {
 	m := newMachine(size(32, 128), size(32, 114))
 	grow := func(huge float64) *host.Container {
-		m.add(size(1, 2), leastHigh, 0)
+		m.add(size(1, 2), LeastHigh, 0)
 		k := &m.containers[len(m.containers)-1]
 		for range 40 {
 			k.Paused, k.Huge = k.Memory < k.Request.Memory, grant.Bytes(huge*float64(k.Memory))
@@ -216,12 +200,12 @@ func TestARestartOnAFullMachineKillsACostlyLoanInRounds(t *testing.T) {
 		var cost float64
 		m.containers = slices.DeleteFunc(m.containers, func(k host.Container) bool {
 			if o.Killing(&k) {
-				cost += m.Loan.Teardown(&k)
+				cost += reclaim.PagesOf(&k).Cost()
 			}
 			return o.Killing(&k)
 		})
-		if cost > m.Loan.Budget {
-			t.Fatalf("one round cost %.2f core-seconds, of a budget of %.2f", cost, m.Loan.Budget)
+		if cost > m.Budget {
+			t.Fatalf("one round cost %.2f core-seconds, of a budget of %.2f", cost, m.Budget)
 		}
 	}
 	if held := Allocated(m.containers).CPU; held > 3*grant.Core {

@@ -5,11 +5,12 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
 )
 
 const (
-	// leastHigh is what a program needs to start. It costs about as much to free as the kill itself.
-	leastHigh = 32 * grant.MiB
+	// LeastHigh is what a program needs to start. It costs about as much to free as the kill itself.
+	LeastHigh = 32 * grant.MiB
 	// overshoot is how far a container may pass its High before it is paused.
 	overshoot = 48 * grant.MiB
 	// turns is how many paused containers may grow in one look. It bounds what a look costs.
@@ -17,7 +18,7 @@ const (
 )
 
 // strides are the amounts by which a container may be let grow in one look. The first takes it to its request.
-var strides = [...]grant.Bytes{1 << 60, grant.GiB, 256 * grant.MiB, 64 * grant.MiB, 16 * grant.MiB}
+var strides = [...]grant.Bytes{1 << 60, 4 * grant.GiB, 2 * grant.GiB, grant.GiB, 512 * grant.MiB, 256 * grant.MiB, 128 * grant.MiB, 64 * grant.MiB, 16 * grant.MiB}
 
 // growth sets the containers' lines. Each is the highest that a trial of the loan allows, if all that the containers
 // add is in small pages.
@@ -35,7 +36,7 @@ func (g *growth) plan(e *Envelope, containers []host.Container, mayGrow bool) {
 	for i := range containers {
 		switch k := &containers[i]; {
 		case !mayGrow || k.Phase >= host.Dying || k.Memory >= k.Request.Memory:
-		case k.Paused && !k.Collapsed && e.Loan.holdings[i].behind(): // It has a stride to go on with.
+		case k.Paused && !k.Collapsed && behind(k): // It has a stride to go on with.
 		case k.Paused:
 			g.paused = append(g.paused, i)
 		default:
@@ -46,36 +47,41 @@ func (g *growth) plan(e *Envelope, containers []host.Container, mayGrow bool) {
 	if len(g.paused)+len(g.running) == 0 {
 		return
 	}
-	t, first := e.newTrial(), 0
+	pages, first := e.room.present(containers), 0
 	if g.looks++; len(g.paused) > turns {
 		first = g.looks * turns
 	}
 	for n := range min(len(g.paused), turns) {
 		i := g.paused[(first+n)%len(g.paused)]
-		g.give(t, []int{i}, e.Loan.holdings, overshoot, func() bool { return t.allows(&t.holdings[i]) })
+		g.give(e, containers, pages, []int{i}, overshoot)
 	}
-	g.give(t, g.running, e.Loan.holdings, 0, func() bool { return t.holds(&t.usual) })
+	g.give(e, containers, pages, g.running, 0)
 }
 
-// give lets some containers take the longest stride that is allowed, and leaves the trial with that.
-func (g *growth) give(t *trial, some []int, present []holding, overshoot grant.Bytes, allowed func() bool) {
+// behind reports whether much of a container is yet to be collapsed, if it is like most programs.
+func behind(k *host.Container) bool {
+	return reclaim.PagesOf(k).Small > k.Memory/10+160*grant.MiB
+}
+
+// give lets some containers take the longest stride that is allowed, and leaves the pages with that.
+func (g *growth) give(e *Envelope, containers []host.Container, pages []reclaim.Pages, some []int, overshoot grant.Bytes) {
 	var longest grant.Bytes
 	for _, i := range some {
-		longest = max(longest, grant.Bytes(present[i].request-present[i].memory))
+		longest = max(longest, pages[i].Request-pages[i].Memory)
 	}
 	for n, stride := range strides {
 		if longest == 0 || n > 0 && stride >= longest {
 			continue
 		}
 		for _, i := range some {
-			t.holdings[i], g.strides[i] = present[i].grownBy(stride+overshoot), stride
+			pages[i], g.strides[i] = reclaim.PagesOf(&containers[i]).GrownBy(stride+overshoot), stride
 		}
-		if allowed() {
+		if e.Fits(pages) {
 			return
 		}
 	}
 	for _, i := range some {
-		t.holdings[i], g.strides[i] = present[i], 0
+		pages[i], g.strides[i] = reclaim.PagesOf(&containers[i]), 0
 	}
 }
 
@@ -91,10 +97,10 @@ func (g *growth) clamp(containers []host.Container, l *host.Limits) {
 		if asked := slices.IndexFunc(l.Containers, func(c host.ContainerLimits) bool { return c.ID == k.ID }); asked >= 0 {
 			own = l.Containers[asked]
 		}
-		own.High = lower(own.High, max(leastHigh, k.Memory, min(k.Request.Memory, k.Memory+g.strides[i])))
+		own.High = lower(own.High, max(LeastHigh, k.Memory, min(k.Request.Memory, k.Memory+g.strides[i])))
 		g.limits = append(g.limits, own)
 	}
-	l.Containers, l.High = g.limits, lower(l.High, leastHigh)
+	l.Containers, l.High = g.limits, lower(l.High, LeastHigh)
 }
 
 // lower returns the lower of two values of High, where zero is no bound.

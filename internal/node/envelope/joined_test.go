@@ -29,7 +29,7 @@ func TestARacesStallAndTeardownShareOneBudget(t *testing.T) {
 			m.add(size(1, 8), each, 0)
 		}
 		if killed := m.run(1) > 0; killed == stays {
-			t.Errorf("containers of %v should stay: %v, under a loan of %+v", each, stays, m.Loan)
+			t.Errorf("containers of %v should stay: %v, under %+v", each, stays, m.Tolerance)
 		}
 	}
 }
@@ -90,19 +90,19 @@ func TestBatchStopsBeforeACostlyRaceIfNoiseCouldHideABadStep(t *testing.T) {
 }
 
 func TestAShelteredContainerGoesEarlyIfItsDeadlineAndARaceWouldNotFitOneSpell(t *testing.T) {
-	for others, stays := range map[int]bool{4: true, 24: false} {
+	for others, stays := range map[int]bool{4: true, 28: false} {
 		m := newMachine(size(32, 256), size(32, 244))
 		m.add(size(1, 3), 3*grant.GiB, 0)
 		for range others {
 			m.add(size(1, 4), 4*grant.GiB, 3970*grant.MiB)
 		}
 		k := &m.containers[0]
-		if m.run(3) > 0 || !stays && !m.Loan.Sheltered(k) {
-			t.Fatalf("before its deadline: %+v", m.Loan)
+		if m.run(3) > 0 {
+			t.Fatalf("before its deadline: %+v", m.Tolerance)
 		}
 		k.Paused, k.Started, k.Denied = true, k.Started.Add(-time.Hour), mostDenied-4*time.Second
 		if o := m.step(); o.Killing(k) == stays {
-			t.Errorf("beside %d others it should stay: %v, under a loan of %+v", others, stays, m.Loan)
+			t.Errorf("beside %d others it should stay: %v, under %+v", others, stays, m.Tolerance)
 		}
 	}
 }

@@ -11,7 +11,7 @@ func TestBatchKeepsManyNamesOnlyWhereNoServiceCanClaimTheirRoom(t *testing.T) {
 		t.Errorf("a packed node may keep %v", names)
 	}
 	roomy := newMachine(size(32, 128), size(8, 32))
-	if names := roomy.step().Limits.Names; names < 8*grant.GiB || names > roomy.Loan.Unrequested {
-		t.Errorf("a node with %v unrequested may keep %v", roomy.Loan.Unrequested, names)
+	if names := roomy.step().Limits.Names; names < 8*grant.GiB || names > roomy.Unrequested {
+		t.Errorf("a node with %v unrequested may keep %v", roomy.Unrequested, names)
 	}
 }

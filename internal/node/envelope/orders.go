@@ -1,13 +1,13 @@
 package envelope
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
 )
 
 // Orders is what a node should do now.
@@ -17,14 +17,18 @@ type Orders struct {
 	Evict  []Eviction
 	// MostStarts bounds the containers that may start before the next look. Zero is no bound.
 	MostStarts int
-	// Deadline is what the agent or the keeper knows of the lease and of the operator's deadlines.
+	// Deadline is what the agent knows of the lease and of the operator's deadlines.
 	Deadline Deadline
-	// Sharing is the pool's, as the agent or the keeper knows it.
+	// Sharing is the pool's, as the agent knows it.
 	Sharing grant.Sharing
 	// Grower names whoever's CPU grew most, for the details of kills, if the planner knows.
 	Grower string
 	// ClearTime is how long before a deadline kills must begin, if all of the containers may have to go. The envelope sets it.
 	ClearTime time.Duration
+	// SlowestClearTime is the same beside services that use all that they requested.
+	SlowestClearTime time.Duration
+	// SurgedAt is for [host.Watch]. The envelope sets it.
+	SurgedAt mono.Time
 }
 
 // Deadline is how near batch is to having to go, whatever the services do.
@@ -34,7 +38,6 @@ type Deadline uint8
 const (
 	Renewed  Deadline = iota // None is in sight.
 	Doubtful                 // The lease is not being renewed, or an operator has set one.
-	Waning                   // The agent is silent, and all containers will have to go within two rounds.
 	Due                      // An operator's is about to pass, so victims must be gone soon.
 	Expiring                 // The lease is about to fade, so all containers may have to go.
 )
@@ -65,13 +68,12 @@ func (o *Orders) Blame() string {
 	return "; " + o.Grower + " grew most"
 }
 
-// Add evicts a container, with the readings that condemned it and the reason why it was the one.
+// Add evicts a container, with the readings that condemned it.
 func (o *Orders) Add(k *host.Container, reason container.Reason, readings string, within time.Duration) {
 	o.AddEnd(k, container.End{Reason: reason, Detail: readings}, within)
 }
 
 // AddEnd is Add for an end with a cause, whose detail is the readings.
 func (o *Orders) AddEnd(k *host.Container, why container.End, within time.Duration) {
-	why.Detail = fmt.Sprintf("%s; it cost least, at priority %d with %.0f core-seconds done", why.Detail, k.Priority, k.CPU.Seconds())
 	o.Evict = append(o.Evict, Eviction{ID: k.ID, Why: why, Within: within})
 }

@@ -10,6 +10,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
 )
 
 // run takes so many steps, in which victims go at once. It returns the cost of their teardown.
@@ -18,7 +19,7 @@ func (m *machine) run(steps int) (cost float64) {
 		o := m.step()
 		m.containers = slices.DeleteFunc(m.containers, func(k host.Container) bool {
 			if o.Killing(&k) {
-				cost += m.Loan.Teardown(&k)
+				cost += reclaim.PagesOf(&k).Cost()
 			}
 			return o.Killing(&k)
 		})
@@ -40,11 +41,11 @@ func TestABadStepClearsWhatALateRaceWouldNeedOnlyIfThatWouldLastTooLong(t *testi
 			m.add(size(1, 4), 4*grant.GiB, 3970*grant.MiB)
 		}
 		if cost := m.run(200); cost > 0 {
-			t.Fatalf("a calm node killed, under a loan of %+v", m.Loan)
+			t.Fatalf("a calm node killed, under %+v", m.Tolerance)
 		}
 		m.jump(used)
 		m.run(4)
-		if held := Allocated(m.containers).Memory; cleared && held > m.Loan.Unrequested || !cleared && len(m.containers) < 24 {
+		if held := Allocated(m.containers).Memory; cleared && held > m.Unrequested || !cleared && len(m.containers) < 24 {
 			t.Errorf("at %v cores, batch keeps %v", used, held)
 		}
 	}

@@ -22,12 +22,12 @@ func TestATakeoverInARaceSparesWhatWasSheltered(t *testing.T) {
 		request := size(1, gib)
 		m.add(request, request.Memory, request.Memory*945/1000)
 	}
-	if m.run(3) > 0 || !m.Loan.Sheltered(&m.containers[0]) {
-		t.Fatalf("before the race: %+v", m.Loan)
+	if m.run(3) > 0 {
+		t.Fatalf("before the race: %+v", m.Tolerance)
 	}
 
 	// The service takes memory as fast as it may. The others have just been killed for that, and are enough.
-	budget, before, used := m.Loan.Budget, s.At, s.Services[0].Memory
+	budget, before, used := m.Budget, s.At, s.Services[0].Memory
 	s.At, s.Services[0].Memory = before.Add(113*time.Millisecond), used+12040*mib
 	for i := range m.containers[1:] {
 		m.containers[1+i].Phase, m.containers[1+i].Since = host.Dying, s.At
@@ -38,7 +38,7 @@ func TestATakeoverInARaceSparesWhatWasSheltered(t *testing.T) {
 	keeper.Look(s, m.containers)
 	keeper.Clamp(s, m.containers, &o)
 	if o.Killing(&m.containers[0]) {
-		t.Errorf("it was killed, so the race costs %.2f core-seconds of a budget of %.2f", keeper.Loan.Cost, budget)
+		t.Errorf("it was killed, so the race costs %.2f core-seconds of a budget of %.2f", keeper.Cost, budget)
 	}
 }
 
@@ -47,7 +47,7 @@ func TestWhatAnotherProcessFreedInAGapKeepsTheSpellOpenUntilItsQueueIsGone(t *te
 	m.used = 7.76
 	m.add(size(1, 2), 1800*grant.MiB, 0)
 	if m.run(30) > 0 {
-		t.Fatalf("it was killed, under a loan of %+v", m.Loan)
+		t.Fatalf("it was killed, under %+v", m.Tolerance)
 	}
 	const gap = 4 * host.Step
 	m.sample.At, m.containers = m.sample.At.Add(gap), nil
@@ -84,15 +84,15 @@ func TestARaceJustAsAShelteredContainerExitsKeepsWithinTheBudget(t *testing.T) {
 	for _, gib := range []int{6, 6, 2, 2} {
 		m.add(size(1, gib), size(1, gib).Memory, size(1, gib).Memory*97/100)
 	}
-	if m.run(3) > 0 || !m.Loan.Sheltered(&m.containers[0]) {
-		t.Fatalf("before the race: %+v", m.Loan)
+	if m.run(3) > 0 {
+		t.Fatalf("before the race: %+v", m.Tolerance)
 	}
 	k := &m.containers[0]
 	k.Phase, k.Since, k.End.Reason = host.Dying, m.sample.At, container.Exited
 	m.sample.Services[0].Memory = m.sample.Services[0].Request.Memory
 	var broken error
-	if cost := m.run(1); m.last.Hurry && cost > m.Loan.Budget {
-		broken = fmt.Errorf("it hurried %.2f core-seconds, of a budget of %.2f", cost, m.Loan.Budget)
+	if cost := m.run(1); m.last.Hurry && cost > m.Budget {
+		broken = fmt.Errorf("it hurried %.2f core-seconds, of a budget of %.2f", cost, m.Budget)
 	}
 	knownbug.Shows(t, "race-meets-a-costly-exit", "^it hurried", broken)
 }

@@ -4,11 +4,13 @@ package keeper
 
 import (
 	"fmt"
+	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
 	"sublet.example/sublet/mono"
 )
 
@@ -16,12 +18,15 @@ import (
 // takes over, so it then knows how fast the services grow.
 const lateAfter = envelope.Patience - host.Step - host.Step/5
 
+// batchShare is the part of the services' budget that one batch of kills may plan to cost.
+const batchShare = 0.8
+
 // Core is the keeper's decisions.
 type Core struct {
 	host      host.Enforcer
 	sample    host.Sample
-	envelope  envelope.Envelope
-	orders    envelope.Orders
+	node      reclaim.Node
+	killedAt  mono.Time // When the last container that it saw began to die.
 	alertAt   mono.Time // When it began to watch the machine. Zero while the agent has beaten since.
 	guardedAt mono.Time // When it last stood in for a silent agent.
 	inCharge  bool
@@ -46,8 +51,7 @@ func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 		c.guardedAt = now
 	}
 	containers := c.host.Containers()
-	c.orders.Sharing = w.Sharing
-	if err := c.guard(containers, silent); err == nil {
+	if err := c.guard(containers, &w, silent); err == nil {
 		c.workedAt = now
 	} else if now.Sub(c.workedAt) >= envelope.BlindFor-envelope.Patience {
 		c.killAll(containers, container.End{
@@ -58,15 +62,7 @@ func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 	if c.sample.Closed != "" {
 		c.killAll(containers, container.End{Reason: container.NodeFault, Detail: container.Clip("the agent was silent; " + c.sample.Closed)})
 	}
-	// The fade begins when the hold ends, so batch must be gone by then.
-	left := w.HoldEnd().Sub(now) - min(c.orders.ClearTime+2*host.Step, w.Lease.Hold*2/3)
-	switch {
-	case left < envelope.RoundEvery:
-		c.orders.Deadline = envelope.Expiring
-	case left < 2*envelope.RoundEvery:
-		c.orders.Deadline = envelope.Waning
-	}
-	if left < 0 {
+	if c.left(now, &w) < 0 {
 		c.killAll(containers, container.End{
 			Reason: container.LeaseExpired,
 			Detail: fmt.Sprintf("the agent had been silent for %.0f s, and the grant's hold was about to end", now.Sub(w.Beat).Seconds()),
@@ -86,44 +82,97 @@ func (c *Core) needed(now mono.Time, w host.Watch, woken bool) bool {
 		if !woken && silence <= lateAfter {
 			return false
 		}
-		c.alertAt, c.orders = now, envelope.Orders{Deadline: envelope.Doubtful}
+		c.alertAt = now
 		if now.Sub(c.guardedAt) > envelope.Restore/2 { // While the agent stutters, the keeper's clocks must run on.
-			c.envelope = envelope.Envelope{}
+			c.node = reclaim.Node{}
 		}
-		c.envelope.Resume(w.Beat, w.Used)
+		c.node.Resume(w.Beat, w.Used)
 	}
 	unwatched := woken && len(c.host.Containers()) > 0
 	if c.inCharge = c.inCharge || silence > envelope.Patience || unwatched; !c.inCharge && c.host.Sample(&c.sample) == nil {
-		c.envelope.Look(&c.sample, c.host.Containers())
-		c.inCharge = c.envelope.Urgent()
+		c.node.Read(&c.sample, c.host.Containers(), reclaim.AnySurge)
+		c.inCharge = c.node.Urgent()
 	}
 	return c.inCharge
 }
 
 // guard throttles batch, and kills what the services' memory leaves no room for.
-func (c *Core) guard(containers []host.Container, silent bool) error {
-	d := &c.orders
-	d.Evict, d.Limits = d.Evict[:0], host.Limits{Resources: grant.Resources{Memory: envelope.Allocated(containers).Memory}}
+func (c *Core) guard(containers []host.Container, w *host.Watch, silent bool) error {
+	limits := host.Limits{Resources: grant.Resources{Memory: reclaim.Allocated(containers).Memory}, Hurry: true}
 	unread := c.host.Sample(&c.sample)
 	if unread == nil {
-		c.envelope.Look(&c.sample, containers)
-		c.envelope.Clamp(&c.sample, containers, d)
-	} else {
-		d.Limits.Hurry = true
+		c.node.Read(&c.sample, containers, reclaim.AnySurge)
+		c.kill(containers, w, silent)
+		c.limit(c.host.Containers(), w, silent, &limits)
 	}
-	if !silent && !c.envelope.Urgent() { // It only stands in until the agent answers a wake-up.
-		d.Evict = d.Evict[:0]
-	}
-	for _, e := range d.Evict {
-		if silent { // Otherwise the keeper was only first to see a race.
-			e.Why.Detail = container.Clip("the agent was silent; " + e.Why.Detail)
-		}
-		c.host.Kill(e.ID, e.Why)
-	}
-	if err := c.host.Enforce(d.Limits); err != nil {
+	if err := c.host.Enforce(limits); err != nil {
 		return err
 	}
 	return unread
+}
+
+// kill meets the demands that can't wait for the agent. The keeper does not measure the services' CPU, so it takes every kill
+// to slow them, and makes all that it may have to at once.
+func (c *Core) kill(containers []host.Container, w *host.Watch, silent bool) {
+	n, now := &c.node, c.sample.At
+	if !silent && !n.Urgent() { // It only stands in until the agent answers a wake-up.
+		return
+	}
+	demands := n.Needs(nil)
+	if silent && n.Growth > 0 { // As the planner would have.
+		demands = append(demands, n.ForGrowth(3*host.Step))
+	}
+	if n.Holding {
+		demands = n.Excesses(demands, n.Idle)
+	}
+	// All of batch must be gone by the end of the hold, and the services can bear only one budget at a time.
+	later := float64(max(0, c.left(now, w))/envelope.RoundEvery + 1) // The batches that can follow this one.
+	if silent && later <= 2 && n.Cost > later*batchShare*n.Budget && now.Sub(c.killedAt) >= envelope.RoundEvery {
+		demands = append(demands, n.ForEmptying(max(later*batchShare*n.Budget, n.Cost*later/(later+1))))
+	}
+	victims := reclaim.Choose(nil, containers, demands)
+	if len(victims) > 0 && (n.Holding || silent && victims[0].For.Due() && c.crowded(float64(len(victims)))) {
+		more := n.ForGrowth(envelope.RoundEvery)
+		if n.Holding {
+			more = n.ForAnySurge()
+		}
+		victims = reclaim.Choose(victims, containers, []reclaim.Demand{more})
+	}
+	for _, k := range victims {
+		why := k.End()
+		if silent { // Otherwise the keeper was only first to see a race.
+			why.Detail = "the agent was silent; " + why.Detail
+		}
+		why.Detail = container.Clip(why.Detail)
+		c.host.Kill(k.ID, why)
+	}
+}
+
+// crowded reports whether the services could need the cores of so many victims.
+func (c *Core) crowded(victims float64) bool { return c.node.LeastIdle < victims+1 }
+
+// limit lets no container grow, and holds a new service until it has its room.
+func (c *Core) limit(containers []host.Container, w *host.Watch, silent bool, l *host.Limits) {
+	n, now := &c.node, c.sample.At
+	var dying reclaim.Batch
+	overdue := false
+	for i := range containers {
+		switch k := &containers[i]; {
+		case k.Phase == host.Dying:
+			dying, overdue = dying.With(reclaim.PagesOf(k)), overdue || now.Sub(k.Since) > reclaim.Restore
+			c.killedAt = max(c.killedAt, k.Since)
+		case k.Phase < host.Dying:
+			l.Containers = append(l.Containers, host.ContainerLimits{ID: k.ID, High: max(envelope.LeastHigh, k.Memory)})
+		}
+	}
+	l.High, l.Clearing = envelope.LeastHigh, n.Holding && (!n.Fitted() || dying.Count > 0 || !silent && len(containers) > 0)
+	l.Hurry = dying.Count > 0 && (n.Holding || n.Pressed(dying) || c.crowded(dying.Count) || overdue || c.left(now, w) < envelope.RoundEvery)
+	n.Limit(&c.sample, l)
+}
+
+// left returns the time until all of batch must be killed. The fade begins when the hold ends, so batch must be gone by then.
+func (c *Core) left(now mono.Time, w *host.Watch) time.Duration {
+	return w.HoldEnd().Sub(now) - min(c.node.Slowest(c.node.All)+reclaim.KillLatency+4*host.Step, w.Lease.Hold*2/3)
 }
 
 func (c *Core) killAll(containers []host.Container, why container.End) {

@@ -26,7 +26,7 @@ type bounded struct {
 
 func (b *bounded) Decide(s *host.Sample, containers []host.Container, d *Decision) {
 	if w := &d.Inherited; w.WakeAt != 0 { // An agent of 0.1 left no reading.
-		b.envelope.Resume(w.Beat, w.Used)
+		b.envelope.Inherit(w)
 	}
 	b.envelope.Look(s, containers)
 	b.plan.Evict, b.plan.Sharing = b.plan.Evict[:0], d.Sharing

@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"slices"
 
-	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
 )
 
 const (
 	// together is how many running containers are collapsed at once. Every paused one is.
 	together = 2
-	// needed is the part of the budget that must be at risk, for running containers to be collapsed. A collapse copies
+	// needed is the part of the budget that batch must cost to free, for running containers to be collapsed. A collapse copies
 	// every page, out of batch's own CPU.
 	needed = 0.15
 )
@@ -22,19 +22,15 @@ type collapser struct {
 	waiting []*host.Container
 }
 
-// step fills in d's collapses. A container that is held does not grow during its own.
-func (c *collapser) step(containers []host.Container, loan *envelope.Loan, held func(*host.Container) bool, d *Decision) {
+// step fills in d's collapses.
+func (c *collapser) step(containers []host.Container, n *reclaim.Node, d *Decision) {
 	c.limits, c.waiting = c.limits[:0], c.waiting[:0]
 	for i := range containers {
 		switch k := &containers[i]; {
 		case k.Collapsed || d.Evicting(k):
 		case k.Paused:
-			own := host.ContainerLimits{ID: k.ID, Collapse: true}
-			if held(k) {
-				own.High = k.Memory
-			}
-			c.limits = append(c.limits, own)
-		case loan.AtRisk > needed*loan.Budget:
+			c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, Collapse: true})
+		case n.Cost > needed*n.Budget:
 			c.waiting = append(c.waiting, k)
 		}
 	}

@@ -86,6 +86,7 @@ func TestADipThatUsuallyPassesAndDoesNotStillSparesTheOldest(t *testing.T) {
 func TestAContainerThatCrawlsFromItsStartIsGoneIn10s(t *testing.T) {
 	n := warmNode()
 	n.fill(4)
+	n.run(time.Minute) // Or they would go first, and it would wait for the services to recover from that.
 	_ = n.Start("late", &container.Spec{Request: size(1, 2)})
 	for range 10 { // Each second ends with a moment in which everything would fit.
 		n.spike(31.8, 9*host.Step)

@@ -3,6 +3,7 @@ package planner
 import (
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/envelope"
@@ -32,7 +33,7 @@ type lender struct {
 }
 
 func newLender(bounds *envelope.Envelope, history []byte) *lender {
-	p := &lender{bounds: bounds, meter: meter{workloads: map[string]load{}}, waiting: newWaiting()}
+	p := &lender{bounds: bounds, meter: meter{workloads: map[string]load{}}, waiting: waiting{pauses: map[container.ID]*pause{}}}
 	p.restore(history)
 	return p
 }
@@ -72,13 +73,13 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 		p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
 	}
 	room := p.killAhead(s, containers, d) - bytes(r.unproven.memory)
-	p.waiting.step(s.At, containers, p.bounds, p.bounds.Load.Limit > 0 && p.limiter.limit > 0, d)
-	p.collapser.step(containers, &p.bounds.Loan, p.waiting.sampling, d)
+	p.waiting.step(s.At, containers, p.bounds, p.bounds.Load.Limit > 0 && p.estimate.demand < busyAbove*r.capacity, d)
+	p.collapser.step(containers, &p.bounds.Node, d)
 	if fresh {
 		p.eachStep(s.At, r, b, d)
 		if p.second.span > (time.Second - host.Step/2).Seconds() {
 			p.eachSecond(s, containers, b, room, d)
-			d.Usage.Bound = p.bound(s, r, room)
+			d.Usage.Bound = p.bound(s, r, d)
 		}
 	}
 	p.cpu.offer = min(p.cpu.offer, floorTo(p.bounds.Offer.CPU.Cores(), grain(s.Capacity.CPU.Cores()/32)))
@@ -86,7 +87,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	if d.Sharing.Overcommits() {
 		cores = p.filler.offer
 	}
-	d.Offer = grant.Resources{CPU: milli(cores), Memory: p.memory.step(min(room, p.waiting.offer(s.At)), grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
+	d.Offer = grant.Resources{CPU: milli(cores), Memory: p.memory.step(room, grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
 	d.Limits.Memory = p.bounds.Idle
 }
 
@@ -146,17 +147,12 @@ func (p *lender) allowed(r *reading, held float64) float64 {
 func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch, room grant.Bytes, d *Decision) {
 	m := &p.second
 	used := load{m.demand, p.bounds.Used.GiB()}
-	p.waiting.eachSecond(s.Capacity.Memory)
 	d.Usage.Requested = p.meter.learn(s)
 	p.habits.add(s, m, used.memory, b)
 	p.planCPU(s.At, containers, b, d)
-	p.memory.eachSecond(s, used.memory, room.GiB(), p.waiting.offer(s.At).GiB(), b, &p.habits)
+	p.memory.eachSecond(s, used.memory, room.GiB(), b, &p.habits)
 	d.Usage.Reserve.Memory = p.bounds.Reserve
 	p.forecast.eachSecond(s, used, p.habits.ramp.rate, d)
-	// It falls at once, and rises only by an eighth or more, so that it is seldom sent.
-	if most, shown := p.bounds.MostSmall(), d.Outlook.SmallPages; most < shown || most >= shown+shown/8 {
-		d.Outlook.SmallPages = most
-	}
 	*m = second{}
 }
 
@@ -166,7 +162,7 @@ func (p *lender) planCPU(now mono.Time, containers []host.Container, b batch, d 
 	if !d.Sharing.Overcommits() {
 		d.Limits.OwedSince = 0
 		memoryFull := p.memory.offer.GiB()-b.held.memory < 2*b.size.memory
-		p.squeeze.eachSecond(now, containers, m, b, &p.habits, p.bounds.Loan.Cost, d)
+		p.squeeze.eachSecond(now, containers, m, b, &p.habits, p.bounds.Cost, d)
 		p.cpu.eachSecond(now, m, most, b, &p.habits, p.squeeze.dips.frequent(now), memoryFull)
 		return
 	}
@@ -174,15 +170,15 @@ func (p *lender) planCPU(now mono.Time, containers []host.Container, b batch, d 
 	p.filler.eachSecond(m, p.cpu.level, min(p.habits.available.mean()*1.08, max(p.habits.availableNow, m.available)), most, b)
 }
 
-func (p *lender) bound(s *host.Sample, r *reading, room grant.Bytes) link.Bound {
-	const loanPart, coarsest = 32, 8 // Parts of the machine. The offer's own steps leave less than the second.
+func (p *lender) bound(s *host.Sample, r *reading, d *Decision) link.Bound {
+	const coarsest = 8 // The offer's own steps leave less than this part of the machine.
 	unoffered := p.bounds.Idle-p.bounds.Reserve-p.memory.offer > s.Capacity.Memory/coarsest
 	switch {
 	case r.unproven != load{}:
 		return link.BoundNewService
 	case p.limiter.cautious():
 		return link.BoundLatency
-	case p.waiting.offer(s.At) < room-s.Capacity.Memory/loanPart:
+	case !d.Outlook.Admits(grant.GiB, 0, 0):
 		return link.BoundLoan
 	case p.cpu.heldBack || p.memory.heldBack:
 		return link.BoundHistory

@@ -27,7 +27,7 @@ func (p *lender) killAhead(s *host.Sample, containers []host.Container, d *Decis
 	live := d.live
 	// The reading of other processes flickers as files are deleted. That may lower the offer, but the reserve bears it for what runs.
 	borne := min(s.OtherMemory, e.Reserve/4)
-	for _, i := range envelope.Victims(containers, grant.Resources{Memory: envelope.Total(containers, live).Memory - room - borne}, e.Loan.Exposed(live)) {
+	for _, i := range envelope.Victims(containers, grant.Resources{Memory: envelope.Total(containers, live).Memory - room - borne}, envelope.Size(live).If(e.Exposed)) {
 		d.Add(&containers[i], container.ReclaimedMemory, fmt.Sprintf("%s; a reserve of %v left %v", e.DescribeUse(), e.Reserve, room), 0)
 	}
 	if e.Growth > fastGrowth {

@@ -36,8 +36,8 @@ func (o *memoryOffer) step(room, surge grant.Bytes) grant.Bytes {
 	return o.offer
 }
 
-// eachSecond makes the small moves. room is what the services leave, and most what the loan can take.
-func (o *memoryOffer) eachSecond(s *host.Sample, used, room, most float64, b batch, h *habits) {
+// eachSecond makes the small moves. room is what the services leave.
+func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, b batch, h *habits) {
 	capacity := s.Capacity.Memory.GiB()
 	if o.used != 0 {
 		// A jump is over by the time that it is seen, and says nothing of the next seconds.
@@ -55,7 +55,6 @@ func (o *memoryOffer) eachSecond(s *host.Sample, used, room, most float64, b bat
 		want = min(want, drained(room-max(0, rise), b.size.memory, lives, memoryWidths))
 	}
 	o.heldBack = recurs && want < room-capacity/32
-	want = min(want, most)
 	// The offer needs to be exact only where it binds.
 	o.band = max(capacity/512, min(capacity/24, (want-b.held.memory)/6))
 	if o.fell {

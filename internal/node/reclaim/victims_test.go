@@ -1,12 +1,17 @@
-package envelope
+package reclaim
 
 import (
 	"slices"
 	"testing"
 	"time"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
 )
+
+func size(cores, gib int) grant.Resources {
+	return grant.Resources{CPU: grant.MilliCPU(cores) * grant.Core, Memory: grant.Bytes(gib) * grant.GiB}
+}
 
 func TestNoContainerIsSparedAtTheCostOfAHigherPriority(t *testing.T) {
 	containers := []host.Container{{Request: size(1, 1)}, {Request: size(1, 4), Priority: 1}}

@@ -1,4 +1,4 @@
-package envelope
+package reclaim
 
 import (
 	"fmt"
@@ -18,13 +18,14 @@ type Memory struct {
 	Reserve grant.Bytes // The part of Idle that is never lent.
 	Growth  float64     // Of the services' memory, in bytes a second. Never negative.
 
-	holding          bool           // A service's start is held,
-	heldAt           mono.Time      // and has been since then.
-	heldCPU          grant.MilliCPU // Requested by such services.
-	running          grant.Bytes    // Used, without such services.
-	over             grant.Bytes    // The part of running that no request covers,
-	overGrowth       float64        // and its part of Growth.
-	timed, timedOver grant.Bytes    // What running and over were at timedAt.
+	Holding bool      // A service's start is held,
+	HeldAt  mono.Time // and has been since then.
+
+	promised         grant.Bytes // To such services.
+	running          grant.Bytes // Used, without that.
+	over             grant.Bytes // The part of running that no request covers,
+	overGrowth       float64     // and its part of Growth.
+	timed, timedOver grant.Bytes // What running and over were at timedAt.
 	timedAt          mono.Time
 	others           others
 	dying            grant.Bytes // Held by dying containers.
@@ -79,23 +80,23 @@ func (m *Memory) Resume(at mono.Time, used grant.Bytes) {
 
 func (m *Memory) read(s *host.Sample, containers []host.Container) {
 	var held, dying grant.Bytes
-	if !m.holding {
-		m.heldAt = s.At
+	if !m.Holding {
+		m.HeldAt = s.At
 	}
-	m.running, m.over, m.Wanted, m.holding, m.heldCPU = s.OtherMemory, s.OtherMemory, 0, false, 0
+	m.running, m.over, m.Wanted, m.Holding = s.OtherMemory, s.OtherMemory, 0, false
 	for i := range s.Services {
 		v := &s.Services[i]
 		unused := max(0, v.Request.Memory-v.Memory)
 		m.over += max(0, v.Memory-v.Request.Memory)
 		if m.running += v.Memory; v.Held {
-			held, m.holding, m.heldCPU = held+unused, true, m.heldCPU+v.Request.CPU
+			held, m.Holding = held+unused, true
 		} else {
 			m.Wanted += unused
 		}
 	}
 	usable := s.Capacity.Memory - s.MemoryFloor
 	m.Used, m.Idle, m.Free = m.running+held, usable-m.running-held, usable-m.running-s.BatchMemory
-	m.Reserve = max(256*grant.MiB, s.Capacity.Memory/160)
+	m.Reserve, m.promised = reserveOf(s), held
 	m.timeGrowth(s)
 	m.noteGrower(s)
 
@@ -119,7 +120,7 @@ func (m *Memory) timeGrowth(s *host.Sample) {
 	}
 	doubted := m.others.doubted(s, span)
 	// A stall hides how fast the services would grow.
-	if rate := max(0, float64(grown-doubted)/span.Seconds()); m.timedAt != 0 && (rate > m.Growth || !m.stalled()) {
+	if rate := max(0, float64(grown-doubted)/span.Seconds()); m.timedAt != 0 && (rate > m.Growth || !m.Stalled()) {
 		m.Growth, m.overGrowth = rate, max(0, float64(m.over-m.timedOver-doubted)/span.Seconds())
 	}
 	m.timedAt, m.timed, m.timedOver = now, m.running, m.over
@@ -144,15 +145,19 @@ func (o *others) doubted(s *host.Sample, span time.Duration) grant.Bytes {
 	return o.stray - was.stray + grant.Bytes(max(0, o.growth-was.growth)*span.Seconds())
 }
 
-// grown returns what the services take in so long at their present pace. They stop at their requests, unless they
+// Grown returns what the services take in so long at their present pace. They stop at their requests, unless they
 // are passing them already.
-func (m *Memory) grown(span time.Duration) grant.Bytes {
-	return grant.Bytes(min(m.Growth*span.Seconds(), float64(m.Wanted)+m.overGrowth*min(span, lookAhead).Seconds()))
+func (m *Memory) Grown(span time.Duration) grant.Bytes {
+	return grant.Bytes(min(m.Growth*span.Seconds(), float64(m.Wanted)+m.overGrowth*min(span, 2*host.Step).Seconds()))
 }
 
-// stalled reports whether the services are out of memory, or as good as.
-func (m *Memory) stalled() bool { return m.Free < m.Reserve/16 }
+// Stalled reports whether the services are out of memory, or as good as.
+func (m *Memory) Stalled() bool { return m.Free < m.Reserve/16 }
 
-// wakeGap is how far the services may grow before the next look. It is a part of what is free, so growth has been timed
-// before a kill is due.
-func (m *Memory) wakeGap() grant.Bytes { return max(m.Reserve, m.Free-m.Reserve) / 4 }
+// wakeParts is the part of the free memory that services may take between two readings. Their growth is then timed before a kill is due.
+const wakeParts = 16
+
+// wakeGap is how far the services may grow before the next reading.
+func (m *Memory) wakeGap() grant.Bytes { return max(m.Reserve/4, m.Free/wakeParts) }
+
+func reserveOf(s *host.Sample) grant.Bytes { return max(256*grant.MiB, s.Capacity.Memory/160) }

@@ -1,0 +1,121 @@
+package envelope
+
+import (
+	"fmt"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
+)
+
+// inSight is how far ahead deadlines are planned for: the batches that empty a node, and a wait for a slowdown to end.
+const inSight = (reclaim.MostBatches + 2) * RoundEvery
+
+// demands returns what every rule needs back from batch.
+func (p *plan) demands() []reclaim.Demand {
+	all := p.Needs(nil)
+	all = p.forBounds(all)
+	all = p.forPlanner(all)
+	all = p.forStarvation(all)
+	all = p.forOverdraft(all)
+	return p.forLease(all)
+}
+
+// forBounds restores the tolerance. That is for the next race, so to restore it during one would only add to its cost.
+// Nor is it known at a first reading, which can't tell whether the services sleep.
+func (p *plan) forBounds(all []reclaim.Demand) []reclaim.Demand {
+	if !p.Holding && (p.Load.Span == 0 || p.Racing || p.last.Hurry || p.breaker.debt > 0) {
+		return all
+	}
+	return p.Excesses(all, p.headStart())
+}
+
+// forPlanner turns the planner's evictions into demands. They are dropped while services are recovering, or other kills are due.
+func (p *plan) forPlanner(all []reclaim.Demand) []reclaim.Demand {
+	recovering := p.breaker.spell.open(p.now) || p.now.Sub(p.tookOverAt) < reclaim.CatchUp+calm
+	if p.breaker.open(p.now) || p.Urgent() || recovering && p.hurts(1) {
+		return all
+	}
+	for _, e := range p.orders.Evict {
+		d := reclaim.Demand{Size: only(e.ID), Within: reclaim.Soon, Notice: e.Within, Why: func() container.End { return e.Why }}
+		if p.Grown(RoundEvery) > p.Free { // A race is near, and its budget leaves out those that it spares.
+			d.Only = p.Exposed
+		}
+		all = append(all, d)
+	}
+	return all
+}
+
+// forStarvation demands each container that has been short of CPU for too long.
+func (p *plan) forStarvation(all []reclaim.Demand) []reclaim.Demand {
+	ahead := time.Duration(0) // Unless one batch could not take them all, or a slowdown may make them early, only those that are due matter.
+	if p.Cost > p.perBatch() {
+		ahead = inSight
+	} else if p.breaker.spell.open(p.now) || p.Holding || len(all) > 0 {
+		ahead = RoundEvery + countAge
+	}
+	for i := range p.containers {
+		k := &p.containers[i]
+		if within := p.cpuDeadline(p.now, k); within < ahead && k.Phase < host.Dying {
+			all = append(all, reclaim.Demand{Size: only(k.ID), Within: within, Why: func() container.End { return p.forCPU(p.starvedFinding(k)) }})
+		}
+	}
+	return all
+}
+
+// forOverdraft brings the containers' requests within three times the idle cores, in a pool that does not overcommit.
+func (p *plan) forOverdraft(all []reclaim.Demand) []reclaim.Demand {
+	if p.Load.Span == 0 { // Nothing has been read since a gap.
+		return all
+	}
+	most := milli(3 * p.Load.surelyIdle())
+	if p.sharing.Overcommits() || max(Allocated(p.containers).CPU, milli(p.offers.offered)) <= most && p.breaker.debt == 0 {
+		p.borneAt = p.now
+	}
+	d := reclaim.Demand{Size: requestedCPU, Keep: grant.Resources{CPU: most * 5 / 6}, Within: mostOverdrawn - p.now.Sub(p.borneAt)}
+	if d.Within > inSight {
+		return all
+	}
+	d.Why = func() container.End { return p.forCPU("had long left under a third of batch's requests") }
+	return append(all, d)
+}
+
+// forLease brings batch down to what one batch of kills can free, while all of it may soon have to go.
+func (p *plan) forLease(all []reclaim.Demand) []reclaim.Demand {
+	most := p.bearable()
+	if p.orders.Deadline == Expiring { // There would be no time to wait out a rise in the load.
+		most = p.Budget
+	}
+	if p.orders.Deadline == Renewed || p.Cost <= most {
+		return all
+	}
+	return append(all, p.ForEmptying(growUpTo*most))
+}
+
+// forNotices demands the containers that the agent is about to kill: those that have had notice, and all if the lease is about to fade.
+func (p *plan) forNotices() []reclaim.Demand {
+	const readings = "the services had no core to spare, so every kill that was near was made at once"
+	all := []reclaim.Demand{{
+		Size: Request.If(func(k *host.Container) bool { return k.Phase == host.Warned }), // Its first reason stands.
+		Why:  func() container.End { return container.End{Reason: container.ReclaimedCPU, Detail: readings} },
+	}}
+	if p.orders.Deadline == Expiring {
+		all = append(all, reclaim.Demand{Size: Request, Why: func() container.End {
+			return container.End{Reason: container.LeaseExpired, Detail: "the node's grant was not being renewed; " + readings}
+		}})
+	}
+	return all
+}
+
+func (p *plan) forCPU(finding string) container.End {
+	detail := fmt.Sprintf("services used %.1f of %.0f cores, and %s%s", p.Load.Used, p.Load.Capacity, finding, p.orders.Blame())
+	return container.End{Reason: container.ReclaimedCPU, Detail: detail}
+}
+
+func only(id container.ID) Size {
+	return Request.If(func(k *host.Container) bool { return k.ID == id })
+}
+
+func requestedCPU(k *host.Container) grant.Resources { return grant.Resources{CPU: k.Request.CPU} }

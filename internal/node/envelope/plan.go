@@ -1,0 +1,273 @@
+package envelope
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
+	"sublet.example/sublet/mono"
+)
+
+// plan decides which of the demands' victims are killed at this reading. The rest are chosen again at the next.
+type plan struct {
+	*Envelope
+	now        mono.Time
+	containers []host.Container
+	orders     *Orders
+
+	taken  []reclaim.Victim
+	putOff bool // A held service must wait for its victims, which wait for a slowdown to end.
+}
+
+// run replaces the orders' evictions, and reports whether victims must have the highest weight.
+func (p *plan) run() (hurry bool) {
+	chosen := reclaim.Choose(nil, p.containers, p.demands())
+	due := 0
+	for due < len(chosen) && chosen[due].For.Due() {
+		due++
+	}
+	p.taken = chosen[:due:due]
+	if p.Holding {
+		p.makeRoom(chosen[due:])
+	} else {
+		p.takeBatch(chosen[due:])
+	}
+	v := p.victims(p.taken)
+	resting := p.breaker.open(p.now) && p.last.Hurry
+	pilingUp := v.killed > 0 && p.Grown(time.Second) > p.Free // One at a time, they hurt less than all together at the last moment.
+	hurry = v.Count > 0 && (p.Holding || pilingUp || p.Pressed(v.Batch) || p.crowding(v) || p.orders.Deadline >= Due || v.oldest > overdue || resting)
+	if slowed := p.breaker.spell.open(p.now) || hurry && p.hurts(v.Busy); slowed && p.Load.Span > 0 && !p.putOff {
+		hurry = p.bringForward(chosen[due:]) || hurry
+	}
+	p.orders.Evict = p.orders.Evict[:0]
+	for _, k := range p.taken {
+		p.orders.Evict = append(p.orders.Evict, Eviction{ID: k.ID, Why: k.End(), Within: k.For.Notice})
+	}
+	return hurry
+}
+
+// batchShare is the part of what services can bear that one batch of kills may plan to cost.
+const batchShare = 0.8
+
+// perBatch returns the cost that each later batch of kills is counted on for. Containers that still run may never fall due,
+// so more is risked for them, while the services could bear much more.
+func (p *plan) perBatch() float64 {
+	if p.Load.ranUsually > Allocated(p.containers).CPU.Cores()/5 {
+		return batchShare * max(p.Budget, p.bearable()/2)
+	}
+	return batchShare * p.Budget
+}
+
+// wanted returns the victims that should go now: those with no deadline, and as many of the rest as later batches could not take in time.
+func (p *plan) wanted(waiting []reclaim.Victim) []reclaim.Victim {
+	soon := 0
+	for soon < len(waiting) && waiting[soon].For.Within == reclaim.Soon {
+		soon++
+	}
+	var cost, spared, excess float64
+	for _, k := range waiting[soon:] {
+		cost += k.Cost()
+		excess = max(excess, cost-p.perBatch()*float64(max(1, k.For.Within/RoundEvery)))
+		if k.For.Within < 2*RoundEvery && !p.Exposed(k.Container) { // It could fall due in a race that does not count on killing it.
+			spared += k.Cost()
+			excess = max(excess, spared+p.atRisk-p.Budget)
+		}
+	}
+	for ; excess > 0 && soon < len(waiting) && p.Load.Span > 0 && (p.Holding || !p.breaker.spell.open(p.now)); soon++ {
+		excess -= waiting[soon].Cost()
+	}
+	return waiting[:soon]
+}
+
+// takeBatch takes the victims that could wait, as far as the services could bear them in any surge. One is always allowed while
+// nothing is slowing them.
+func (p *plan) takeBatch(waiting []reclaim.Victim) {
+	wanted := p.wanted(waiting)
+	if len(wanted) == 0 {
+		return
+	}
+	all := p.victims(p.taken).Batch
+	for i := range p.containers {
+		if k := &p.containers[i]; k.Phase == host.Warned {
+			all = all.With(reclaim.PagesOf(k))
+		}
+	}
+	bearable := func(b reclaim.Batch) bool {
+		most := batchShare * p.Budget
+		if p.hurts(1) {
+			most *= p.left().Seconds() / reclaim.Recovery.Seconds()
+		}
+		return p.CostOf(b) <= most
+	}
+	for _, k := range wanted {
+		more, first := all.With(reclaim.PagesOf(k.Container)), all.Count == 0 && !p.breaker.spell.open(p.now)
+		if k.Phase == host.Warned {
+			p.taken = append(p.taken, k)
+		} else if first || bearable(more) {
+			all, p.taken = more, append(p.taken, k)
+		}
+	}
+}
+
+// makeRoom takes the victims for a service whose start is held. A start that has to wait begins in a slowdown, and nothing is
+// known yet of its load. So nothing may be left that could force another kill in it.
+func (p *plan) makeRoom(waiting []reclaim.Victim) {
+	p.taken = append(p.taken, p.wanted(waiting)...)
+	if !p.last.Hurry { // Each later victim would make the wait longer.
+		p.taken = reclaim.Choose(p.taken, p.containers, p.forNotices())
+	}
+	if p.breaker.spell.open(p.now) || p.victims(p.taken).killed > 0 {
+		p.taken = reclaim.Choose(p.taken, p.containers, []reclaim.Demand{p.ForAnySurge()})
+	}
+	b, v := &p.breaker, p.victims(p.taken)
+	harm := p.harm(v.Batch, b.debt, b.clearing())
+	canWait := b.spell.last.Add(calm+max(harm, p.Slowest(v.Batch)+host.Step)) <= p.HeldAt.Add(host.LongestHold)
+	p.putOff = len(p.taken) > 0 && !p.Racing && b.spell.open(p.now) && harm > max(0, p.left()) && canWait
+	if p.putOff {
+		p.taken = nil
+	}
+}
+
+// bringForward is for a slowdown that is under way. It finds the kills that could be forced before that is over. If they would
+// then make it last too long, it takes them now, as far as they fit, and reports true.
+func (p *plan) bringForward(waiting []reclaim.Victim) bool {
+	b, dying, left := &p.breaker, p.victims(p.taken), p.left()
+	idle, end := max(b.idle-p.Load.Noise/2, b.floor), b.spell.last.Sub(p.now)
+	if harm := p.harm(dying.Batch, b.debt, idle); harm > 0 {
+		end = harm - host.Step
+	} else if p.Load.steady < 2 || b.spell.inherited { // The step of a jump shows the load as batch made it. The age of an inherited one is not known.
+		return false
+	}
+	latest := left - end - time.Second // What would be left, were the kills forced at the last moment.
+
+	certain := slices.Clone(p.taken)
+	for _, k := range waiting {
+		if k.For.Within < left+calm+countAge && !slices.Contains(p.taken, k) {
+			certain = append(certain, k)
+		}
+	}
+	certain = reclaim.Choose(certain, p.containers, p.forNotices())
+	late := p.harm(batchOf(certain[len(p.taken):]), 0, idle)
+	if late > 0 && time.Second+late+host.Step > left { // Another bad step would leave too little.
+		b.until, b.shut = max(b.until, b.spell.last.Add(calm)), true
+	}
+	if late == 0 || late <= latest+host.Step {
+		certain = certain[:len(p.taken)]
+	}
+	// More growth is only a risk. Kills against it are worth making only if the slowdown is sure, and so is its beginning.
+	const young = 6 // Steps.
+	all := certain
+	if end >= 0 && dying.Count > 0 || p.Load.steady <= young && left > reclaim.Recovery-young*host.Step {
+		all = p.forestall(certain, idle, latest, end >= 0 && dying.killed > 0)
+	}
+	if len(all) == len(p.taken) {
+		return false
+	}
+	clearing := b.clearing()
+	if p.harm(p.victims(all).Batch, b.debt, clearing) > left+host.Step {
+		all = p.taken
+		for _, k := range certain[len(p.taken):] {
+			if more := append(slices.Clone(all), k); p.harm(p.victims(more).Batch, b.debt, clearing) < left-host.Step {
+				all = more
+			}
+		}
+	}
+	more := len(all) > len(p.taken)
+	p.taken, b.shut = all, b.shut || more
+	return more
+}
+
+// forestall adds the victims that more growth of the services' memory could force, if it could then not be borne in the time left.
+// hurting says that victims are slowing the services now.
+func (p *plan) forestall(taken []reclaim.Victim, idle float64, latest time.Duration, hurting bool) []reclaim.Victim {
+	b := &p.breaker
+	with := func(d reclaim.Demand) []reclaim.Victim {
+		return reclaim.Choose(slices.Clone(taken), p.containers, []reclaim.Demand{d})
+	}
+	if hurting {
+		// Growth that goes on needs one kill after another, with no calm second between. It may yet stop, so they are made together
+		// only once they could wait no longer.
+		const margin = 3 * host.Step
+		if all := with(p.ForGrowth(RoundEvery)); p.harm(p.victims(all).Batch, b.debt, b.clearing())+margin > p.left() {
+			taken = all
+		}
+	}
+	if p.surges.gradual(p.now) {
+		return taken
+	}
+	if latest <= host.Step {
+		if all := with(p.ForAnySurge()); hurting || p.harm(batchOf(all), 0, idle) > 0 {
+			return all
+		}
+	}
+	if _, exceeded := p.ForSurge(idle*(latest-host.Step).Seconds()+p.Queue(idle), p.Idle); exceeded {
+		b.until, b.shut = max(b.until, b.spell.last.Add(calm)), true
+		return with(p.ForAnySurge())
+	}
+	return taken
+}
+
+// left returns how long harm that begins now may last.
+func (p *plan) left() time.Duration {
+	if s := &p.breaker.spell; s.open(p.now) {
+		return reclaim.Recovery + host.Step - p.now.Sub(s.began)
+	}
+	return reclaim.Recovery
+}
+
+// harm returns how long services that leave so many cores idle would miss their targets, were the victims hurried now,
+// behind so many core-seconds of queued work.
+func (e *Envelope) harm(v reclaim.Batch, debt, idle float64) time.Duration {
+	spare, cost := idle-2*e.Load.Spare, e.CostOf(v)
+	if v.Busy <= max(spare, idle/8) && debt == 0 {
+		return 0
+	}
+	crowded := min(v.Longest, cost/math.Floor(max(0, spare)+1)) // Until few enough victims are left.
+	return duration(max(crowded, (debt+cost-e.Queue(idle))/idle)) + reclaim.KillLatency + host.Step
+}
+
+func batchOf(chosen []reclaim.Victim) (b reclaim.Batch) {
+	for _, k := range chosen {
+		b = b.With(reclaim.PagesOf(k.Container))
+	}
+	return b
+}
+
+// victims sums up the containers that are being killed.
+type victims struct {
+	reclaim.Batch
+	killed float64       // Those that did not exit by themselves.
+	oldest time.Duration // How long one has been dying.
+}
+
+// victims sums up the containers that are dying, and those of the chosen that get no notice.
+func (p *plan) victims(chosen []reclaim.Victim) (v victims) {
+	for i := range p.containers {
+		if k := &p.containers[i]; k.Phase == host.Dying {
+			v.Batch, v.oldest = v.With(reclaim.PagesOf(k)), max(v.oldest, p.now.Sub(k.Since))
+			if k.End.Reason.Kill() {
+				v.killed++
+			}
+		}
+	}
+	for _, k := range chosen {
+		if min(k.For.Notice, k.Notice) <= 0 {
+			v.Batch, v.killed = v.With(reclaim.PagesOf(k.Container)), v.killed+1
+		}
+	}
+	return v
+}
+
+// crowding reports whether victims crowd the services even at idle priority. They would only do so for longer.
+func (p *plan) crowding(v victims) bool {
+	idle, count := max(p.breaker.idle, p.Cores/100), v.killed
+	if idle < p.Cores/8 { // Then even those that exited, and are under batch's quota, are too many.
+		count = v.Count
+	}
+	const dearer = 3
+	idly := count * p.idlePace()
+	felt := idly * (1 + mostInterference/2*(p.Cores-idle)/idle) // Each makes the services' work dearer.
+	return count > 0 && (p.hurts(felt) || p.breaker.crowded && p.hurts(dearer*idly))
+}

@@ -1,0 +1,46 @@
+package planner
+
+import (
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/reclaim"
+)
+
+// leastRoom stands for no room, since zero means that a node does not say.
+const leastRoom = grant.MiB
+
+// pageRoom moves a room that was shown earlier, to what one more container would find beside these pages. It is taken to
+// hold at most so much in small ones, so that the bound on a single container does not hide the room for those that are partly huge.
+func pageRoom(e *envelope.Envelope, others []reclaim.Pages, shown grant.PageRoom, mostSmall grant.Bytes) grant.PageRoom {
+	pages := append(others, reclaim.Pages{})
+	var priority int32
+	for _, p := range others {
+		priority = max(priority, p.Priority)
+	}
+	largest := func(shown grant.Bytes, huge float64) grant.Bytes {
+		return climb(shown, func(request grant.Bytes) bool {
+			pages[len(others)] = reclaim.Pages{Request: request, Priority: priority}.Filled(max(huge, min(grant.UsualHuge, 1-float64(mostSmall)/float64(request))))
+			return request <= 2*e.Idle && e.Fits(pages)
+		})
+	}
+	small := largest(shown.Small, 0)
+	return grant.PageRoom{Small: small, Huge: max(small, largest(shown.Huge, grant.UsualHuge))}
+}
+
+// climb moves a size to about the largest that fits. Each change is sent to the scheduler, so it moves in steps of an eighth,
+// and rises only by two or more.
+func climb(size grant.Bytes, fits func(grant.Bytes) bool) grant.Bytes {
+	const grain = 32 * grant.MiB
+	step := func(size grant.Bytes) grant.Bytes { return max(1, size/grain/8) * grain }
+	size = size / grain * grain
+	if size > 0 && !fits(size) {
+		for size -= step(size); size > 0 && !fits(size); {
+			size -= step(size)
+		}
+	} else {
+		for next := size + 2*step(size); fits(next); next += step(next) {
+			size = next
+		}
+	}
+	return max(leastRoom, size)
+}

@@ -1,0 +1,110 @@
+package reclaim
+
+import (
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// What it costs to free a byte, in core-seconds.
+const (
+	hugePrice  = 0.01 / float64(grant.GiB)
+	smallPrice = 0.18 / float64(grant.GiB)
+	// Victims that free small pages at once contend for the kernel's locks. With contendedAt of them, a byte costs contendedPrice.
+	contendedPrice, contendedAt = 0.4 / float64(grant.GiB), 8
+	// A file in /dev/shm has about a KiB of the kernel's memory, and takes 5 µs to delete.
+	inodePrice = 5 / float64(grant.GiB)
+)
+
+// MostSmall is the small pages that take LongestTeardown to free. No container holds more, on any node.
+var MostSmall = grant.Bytes(LongestTeardown.Seconds() / smallPrice)
+
+// contention returns how many times dearer small pages are, while so many victims free them on a machine of so many cores.
+func contention(victims, cores float64) float64 {
+	x := (min(max(victims, 1), contendedAt) - 1) / (contendedAt - 1)
+	return max(smallPrice+(contendedPrice-smallPrice)*x*x, contendedPrice*min(1, victims/cores)) / smallPrice
+}
+
+// Pages is a container's memory, as it is or as it might become.
+type Pages struct {
+	Memory, Request grant.Bytes
+	Huge, Small     grant.Bytes // The parts of Memory that a kill frees.
+	Inodes          grant.Bytes
+	Priority        int32
+	Dying           bool
+}
+
+// PagesOf returns what a container holds now.
+func PagesOf(k *host.Container) Pages {
+	return Pages{
+		Memory: k.Memory, Request: k.Request.Memory, Huge: min(k.Huge, k.Memory), Small: max(0, k.Memory-k.Huge-k.Dirty),
+		Inodes: k.Inodes, Priority: k.Priority, Dying: k.Phase >= host.Dying,
+	}
+}
+
+// GrownBy returns p with so many more bytes in small pages, up to its request.
+func (p Pages) GrownBy(bytes grant.Bytes) Pages {
+	added := max(0, min(bytes, p.Request-p.Memory))
+	p.Memory, p.Small = p.Memory+added, p.Small+added
+	return p
+}
+
+// Filled returns p grown to its request, with the given share of that in huge pages.
+func (p Pages) Filled(huge float64) Pages {
+	p.Memory, p.Huge = p.Request, grant.Bytes(huge*float64(p.Request))
+	p.Small = p.Memory - p.Huge
+	return p
+}
+
+// Cost returns the core-seconds that it takes to free the pages, with no other victim.
+func (p Pages) Cost() float64 {
+	return hugePrice*float64(p.Huge) + p.smallCost() + inodePrice*float64(p.Inodes)
+}
+
+// AsSmall returns the amount of small pages that would cost as much to free.
+func (p Pages) AsSmall() grant.Bytes { return grant.Bytes(p.Cost() / smallPrice) }
+
+func (p Pages) smallCost() float64 { return smallPrice * float64(p.Small) }
+
+// freedIn returns what a victim gives back in its first seconds.
+func (p Pages) freedIn(seconds float64) grant.Bytes {
+	if cost := p.Cost(); cost > seconds {
+		return grant.Bytes(float64(p.Memory) * max(0, seconds) / cost)
+	}
+	return p.Memory
+}
+
+// Batch sums up victims that die together.
+type Batch struct {
+	Count   float64
+	Busy    float64 // The most cores that they take over one step.
+	Longest float64 // The cost of the dearest.
+
+	alone   float64 // The sum of their costs,
+	small   float64 // the part of that for small pages,
+	overlap float64 // and each one's part times its cost.
+}
+
+// With returns the batch with one more victim.
+func (b Batch) With(p Pages) Batch {
+	cost, small := p.Cost(), p.smallCost()
+	return Batch{
+		Count: b.Count + 1, Busy: b.Busy + min(1, cost/host.Step.Seconds()), Longest: max(b.Longest, cost),
+		alone: b.alone + cost, small: b.small + small, overlap: b.overlap + small*cost,
+	}
+}
+
+// CostOf returns the core-seconds that it takes to free a batch.
+func (t *Tolerance) CostOf(b Batch) float64 {
+	if b.overlap == 0 {
+		return b.alone
+	}
+	return b.alone + b.small*(contention(b.small*b.small/b.overlap, t.Cores)-1)
+}
+
+// LongestOf returns about what the dearest victim of a batch costs, beside the others.
+func (t *Tolerance) LongestOf(b Batch) float64 {
+	if b.alone == 0 {
+		return 0
+	}
+	return max(b.Longest, min(b.Longest*t.CostOf(b)/b.alone, longestEmptying.Seconds()))
+}

@@ -1,0 +1,218 @@
+package reclaim
+
+import (
+	"cmp"
+	"slices"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// longestEmptying is how long all of batch may take to die together. A new service may need that, and its start is held only so long.
+const longestEmptying = host.LongestHold - 3*host.Step
+
+// Race works out what the services would lose, if they took all the memory that they requested and batch were killed for it
+// at once. The zero value is ready, and a Race keeps its buffers between calls.
+type Race struct {
+	runners    []runner // Cheapest first.
+	candidates []*runner
+	emptying   float64 // The seconds until all would be gone, with none spared.
+}
+
+// runner is a container in a race.
+type runner struct {
+	Pages
+	place  int     // Among the pages that Plan was given.
+	cost   float64 // Of the Pages.
+	spared bool    // It runs on in memory that no service has requested.
+	trying bool    // It is spared only if that turns out to help.
+	worth  float64 // What sparing it should gain, for each byte of its request.
+}
+
+// Outcome is how a race ends. Costs are in core-seconds, and times in seconds from the kills.
+type Outcome struct {
+	// Lost is the CPU time that the services lose: every core while they wait for memory, and otherwise one for each victim.
+	Lost float64
+
+	stallFrom, stallUntil float64 // Both are zero if they never wait.
+	now                   float64 // When the last victim is gone.
+}
+
+// course is the conditions of a race.
+type course struct {
+	*Tolerance
+	idle   grant.Bytes // What the services leave as it begins.
+	growth float64     // In bytes a second.
+}
+
+// Fits reports whether batch could hold these pages, beside services that leave so much idle.
+func (r *Race) Fits(pages []Pages, t *Tolerance, idle grant.Bytes) bool {
+	var all Batch
+	for _, p := range pages {
+		all = all.With(p)
+	}
+	if all.Longest > t.MostForOne || t.CostOf(all) > t.MostForAll {
+		return false
+	}
+	return r.plan(pages, t.sudden(idle, pages), t.Budget).Lost <= t.Budget && r.emptying <= longestEmptying.Seconds()
+}
+
+// Lost returns the core-seconds that such services would lose in the worst surge.
+func (r *Race) Lost(pages []Pages, t *Tolerance, idle grant.Bytes) float64 {
+	return r.plan(pages, t.sudden(idle, pages), enough*t.Budget).Lost
+}
+
+// sudden returns the course of the worst surge. It takes two wake-ups to time, and the services grow meanwhile.
+func (t *Tolerance) sudden(idle grant.Bytes, pages []Pages) course {
+	free := idle
+	for i := range pages {
+		free -= pages[i].Memory
+	}
+	return course{t, idle - 2*max(0, free)/wakeParts, t.fastest}
+}
+
+// plan spares the containers that would cost the services most, as far as their requests fit the unrequested memory, until the
+// services lose no more than enough.
+func (r *Race) plan(pages []Pages, c course, enough float64) Outcome {
+	r.runners = r.runners[:0]
+	for i, p := range pages {
+		r.runners = append(r.runners, runner{Pages: p, place: i, cost: p.Cost()})
+	}
+	slices.SortFunc(r.runners, func(a, b runner) int { return cmp.Compare(a.cost, b.cost) })
+	best := r.play(c)
+	r.emptying = best.now
+	if best.Lost <= enough || c.Unrequested == 0 {
+		return best
+	}
+	room := c.Unrequested
+	for _, candidate := range r.rank(c, best) {
+		takes := r.try(candidate)
+		better := false
+		if takes > 0 && takes <= room {
+			next := r.play(c)
+			better = next.Lost < best.Lost
+			if better {
+				best, room = next, room-takes
+			}
+		}
+		for i := range r.runners {
+			k := &r.runners[i]
+			k.spared, k.trying = k.spared || k.trying && better, false
+		}
+		if best.Lost <= enough {
+			break
+		}
+	}
+	return best
+}
+
+// rank orders the containers that could be spared, given the outcome with none. Besides its teardown, a victim costs the
+// unrequested memory that it still holds when a stall should be over.
+func (r *Race) rank(c course, all Outcome) []*runner {
+	r.candidates = r.candidates[:0]
+	for i := range r.runners {
+		k := &r.runners[i]
+		if k.Dying || k.Request > c.Unrequested {
+			continue
+		}
+		gain := k.cost / c.Budget
+		if all.stallUntil > 0 {
+			gain += float64(k.Memory-k.freedIn(all.stallFrom+c.Budget/c.Cores)) / float64(c.Unrequested)
+		}
+		k.worth, r.candidates = gain/float64(max(1, k.Request)), append(r.candidates, k)
+	}
+	slices.SortFunc(r.candidates, func(a, b *runner) int { return cmp.Or(cmp.Compare(b.worth, a.worth), a.place-b.place) })
+	return r.candidates
+}
+
+// try marks a container to be spared, and returns the unrequested memory that this takes. Those of a higher priority go with it,
+// since none may be killed while it runs on.
+func (r *Race) try(candidate *runner) (takes grant.Bytes) {
+	for i := range r.runners {
+		if k := &r.runners[i]; !k.spared && !k.Dying && (k == candidate || k.Priority > candidate.Priority) {
+			k.trying, takes = true, takes+k.Request
+		}
+	}
+	return takes
+}
+
+// field sums up the victims that are still freeing their memory.
+type field struct {
+	count, contending float64
+	cost, smallCost   float64
+	rate              float64 // In bytes a second, if each had a core and none contended.
+}
+
+func (f *field) add(k *runner, sign float64) {
+	small := k.smallCost()
+	f.count, f.contending, f.rate = f.count+sign, f.contending+sign*small/k.cost, f.rate+sign*float64(k.Memory)/k.cost
+	f.cost, f.smallCost = f.cost+sign*k.cost, f.smallCost+sign*small
+}
+
+// slowdown returns how many times longer each victim takes than it would alone.
+func (f *field) slowdown(cores float64) float64 {
+	return max(1, f.count/cores) * (1 + f.smallCost/f.cost*(contention(f.contending, cores)-1))
+}
+
+// play kills all that is not spared, and follows the race from each victim's end to the next.
+func (r *Race) play(c course) Outcome {
+	var victims field
+	t := timeline{course: c}
+	for i := range r.runners {
+		switch k := &r.runners[i]; {
+		case k.spared || k.trying:
+			t.held += float64(k.Memory)
+		case k.cost > 0:
+			t.held += float64(k.Memory)
+			victims.add(k, 1)
+		}
+	}
+	t.pass(KillLatency.Seconds(), 0, 0)
+	var done float64 // The cost that each victim has got through.
+	for i := range r.runners {
+		if k := &r.runners[i]; !k.spared && !k.trying && k.cost > 0 {
+			if k.cost > done {
+				slowdown := victims.slowdown(c.Cores)
+				t.pass((k.cost-done)*slowdown, victims.rate/slowdown, min(victims.count, c.Cores))
+			}
+			victims.add(k, -1)
+			done = k.cost
+		}
+	}
+	return t.Outcome
+}
+
+// timeline is a race under way.
+type timeline struct {
+	course
+	Outcome
+	held float64
+}
+
+// pass lets so many seconds go by, in which victims free memory at some rate on some cores.
+func (t *timeline) pass(span, rate, cores float64) {
+	// The services wait once they have reached what batch holds, and until that fits the unrequested memory.
+	from, until := positive(t.held-float64(t.Unrequested)-1, -rate, 0, span)
+	from, until = positive(t.held-float64(t.idle)+t.growth*t.now, t.growth-rate, from, until)
+	if from < until {
+		if t.stallUntil == 0 {
+			t.stallFrom = t.now + from
+		}
+		t.stallUntil = t.now + until
+		t.Lost += (until - from) * (t.Cores - cores)
+	}
+	t.now, t.held, t.Lost = t.now+span, t.held-span*rate, t.Lost+span*cores
+}
+
+// positive narrows an interval of x to where start + slope*x is above zero.
+func positive(start, slope, from, until float64) (first, last float64) {
+	switch {
+	case slope > 0:
+		return max(from, -start/slope), until
+	case slope < 0:
+		return from, min(until, -start/slope)
+	case start > 0:
+		return from, until
+	}
+	return 0, 0
+}

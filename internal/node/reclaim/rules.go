@@ -1,0 +1,165 @@
+package reclaim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+)
+
+func bytes(n grant.Bytes) grant.Resources { return grant.Resources{Memory: n} }
+
+// coreSeconds is a cost as a resource: a core for each core-second, rounded up.
+func coreSeconds(cost float64) grant.Resources {
+	return grant.Resources{CPU: grant.MilliCPU(cost*float64(grant.Core)) + 1}
+}
+
+var (
+	requested Size = func(k *host.Container) grant.Resources { return bytes(k.Request.Memory) }
+	// Teardown sizes a container by what it costs to free, with a core for each core-second.
+	Teardown Size = func(k *host.Container) grant.Resources { return coreSeconds(PagesOf(k).Cost()) }
+)
+
+func because(format string, args ...any) container.End {
+	return container.End{Reason: container.ReclaimedMemory, Detail: fmt.Sprintf(format, args...)}
+}
+
+// Needs appends the demands of the memory that services have taken, or will have before the next kill could free it.
+func (n *Node) Needs(demands []Demand) []Demand {
+	if n.Racing {
+		demands = append(demands, n.forPages())
+	}
+	if !n.Fitted() {
+		demands = append(demands, n.forRequests()...)
+	}
+	return demands
+}
+
+func (n *Node) whyNeeded() container.End {
+	return because("%s; a reserve of %v left %v, and batch held %v",
+		n.DescribeUse(), n.Reserve, max(0, n.Idle-n.Reserve), Allocated(n.containers).Memory)
+}
+
+// forPages frees pages a step ahead of the services. It looks further only if they would outrun later kills.
+func (n *Node) forPages() Demand {
+	ahead, window := host.Step, host.Step.Seconds()/2
+	if n.outrun() {
+		ahead, window = max(ahead, seconds(n.outcome.stallUntil)), max(n.outcome.stallFrom, KillLatency.Seconds())
+	}
+	freed := Size(func(k *host.Container) grant.Resources { return bytes(PagesOf(k).freedIn(window)) })
+	coming := Total(n.containers, freed.If(func(k *host.Container) bool { return !n.stuck(k) })).Memory
+	return Demand{Size: freed, Only: n.Exposed, Keep: bytes(n.Free + coming - n.Grown(ahead) - n.Reserve/4), Why: n.whyNeeded}
+}
+
+// forRequests brings the containers' requests within what the services leave. Within the lowest priority, it prefers victims that
+// can be gone in the time left.
+func (n *Node) forRequests() []Demand {
+	left, ahead := n.fitWithin(), time.Duration(0)
+	if left < Recovery-3*host.Step {
+		ahead = 2 * host.Step
+	}
+	var dying Batch
+	var staying grant.Bytes
+	var lowest int32 = math.MaxInt32
+	for _, p := range n.pages {
+		if p.Dying {
+			dying = dying.With(p)
+		} else {
+			staying, lowest = staying+p.Request, min(lowest, p.Priority)
+		}
+	}
+	// Under steady growth one victim overlaps the next, and the requests would never fit. So the last ones make room until all are gone.
+	if left < Restore/2 && staying > n.Idle-n.Grown(n.Slowest(dying)+2*host.Step) {
+		ahead += max(left, seconds(n.LongestOf(n.All))) + 2*host.Step
+	}
+	all := n.ForGrowth(ahead)
+	quick := all
+	quick.Only = func(k *host.Container) bool {
+		return k.Priority == lowest && seconds(PagesOf(k).Cost()) <= left-2*host.Step && n.Exposed(k)
+	}
+	return []Demand{quick, all}
+}
+
+// ForGrowth makes room for what the services will take in so long, at their present pace.
+func (n *Node) ForGrowth(ahead time.Duration) Demand {
+	keep := n.Idle - n.Grown(ahead) - Total(n.containers, requested.If(n.stuck)).Memory
+	return Demand{Size: requested, Only: n.Exposed, Keep: bytes(keep), Why: n.whyNeeded}
+}
+
+// ForAnySurge leaves only what fits the unrequested memory, so that no surge can need another kill.
+func (n *Node) ForAnySurge() Demand {
+	return Demand{Size: requested, Only: n.Exposed, Keep: bytes(n.Unrequested), Why: func() container.End {
+		return because("services had been kept waiting, and may claim all but %v; a race for the rest could not be borne", n.Unrequested)
+	}}
+}
+
+// ForSurge returns the demand that the worst surge cost the services no more than a budget, if they left so much idle as it began.
+// It reports false if that holds already.
+func (n *Node) ForSurge(budget float64, idle grant.Bytes) (Demand, bool) {
+	live := n.pages
+	if n.dying > 0 { // No kill would make those go sooner.
+		live = slices.Clone(live)
+		for i := range live {
+			if live[i].Dying {
+				live[i] = Pages{Dying: true}
+			}
+		}
+	}
+	outcome := n.race.plan(live, n.sudden(idle, live), budget)
+	if outcome.Lost <= budget {
+		return Demand{}, false
+	}
+	blame := n.blame(outcome)
+	return Demand{Size: blame, Keep: Total(n.containers, blame).Sub(coreSeconds(outcome.Lost - budget)), Within: Soon, Why: n.whyTooSlow}, true
+}
+
+// blame sizes each container by about what the services would lose less without it, in the race that was last planned.
+func (n *Node) blame(outcome Outcome) Size {
+	midway := (outcome.stallFrom+outcome.stallUntil)/2 - KillLatency.Seconds()
+	short := -n.Unrequested
+	for i := range n.race.runners {
+		short += n.race.runners[i].Memory - n.race.runners[i].freedIn(midway)
+	}
+	blames := map[container.ID]grant.Resources{}
+	for i := range n.race.runners {
+		k := &n.race.runners[i]
+		cost := (outcome.stallUntil - outcome.stallFrom) * n.Cores * min(1, float64(k.Memory-k.freedIn(midway))/float64(max(1, short)))
+		if !k.spared {
+			cost += k.cost
+		}
+		if cost > 0 {
+			blames[n.containers[k.place].ID] = coreSeconds(cost)
+		}
+	}
+	return func(k *host.Container) grant.Resources { return blames[k.ID] }
+}
+
+func (n *Node) whyTooSlow() container.End {
+	return because("services held %v and may claim all but %v; batch held more than could be freed in time if they did", n.Used, n.Unrequested)
+}
+
+// Excesses appends the demands that bring batch back within the Tolerance, for services that leave so much idle.
+func (n *Node) Excesses(demands []Demand, idle grant.Bytes) []Demand {
+	if n.All.Longest > n.MostForOne {
+		tooSlow := requested.If(func(k *host.Container) bool { return PagesOf(k).Cost() > n.MostForOne })
+		demands = append(demands, Demand{Size: tooSlow, Within: Soon, Why: n.whyTooSlow})
+	}
+	if d, exceeded := n.ForSurge(n.Budget, idle); exceeded {
+		demands = append(demands, d)
+	}
+	if n.Cost > n.MostForAll {
+		demands = append(demands, n.ForEmptying(n.MostForAll))
+	}
+	return demands
+}
+
+// ForEmptying brings the cost of freeing all of batch down to so many core-seconds.
+func (n *Node) ForEmptying(most float64) Demand {
+	return Demand{Size: Teardown, Keep: coreSeconds(most * n.All.alone / n.Cost), Within: Soon, Why: func() container.End {
+		return because("freeing all of batch would take %.1f core-seconds, and the services could spare %.1f", n.Cost, most)
+	}}
+}

@@ -32,8 +32,8 @@ func (l *Log) openOrSetAside() (*disk, error) {
 		return d, damage
 	}
 	aside, err := os.MkdirTemp(o.Dir, asidePrefix+time.Now().UTC().Format("20060102-150405-"))
-	// After a crash between the two, a snapshot without its log is damage again.
-	for _, name := range []string{logFile, snapshotFolder} {
+	// After a crash between them, a snapshot without its log is damage again.
+	for _, name := range []string{logFile, entriesFolder, snapshotFolder} {
 		if err == nil {
 			if err = os.Rename(filepath.Join(o.Dir, name), filepath.Join(aside, name)); errors.Is(err, fs.ErrNotExist) {
 				err = nil

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,21 +21,25 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/raftlog/segments"
 )
 
 const (
-	diskFormat  = 1
-	logFile     = "log.db"
-	draftPrefix = ".new-log-"
+	diskFormat = 2
+	// logFile has the label, the term and the vote. Its lock keeps other processes out of the folder.
+	logFile       = "log.db"
+	entriesFolder = "entries"
+	draftPrefix   = ".new-log-"
 	// syncsPerWrite is how often bbolt syncs in one transaction: its pages, then its root.
 	syncsPerWrite = 2
 )
 
-// The keys of the stable store. The first two are the library's, which has no call to set the term or bar a vote.
+// The keys of the stable store. The first three are the library's, which has no call to set the term or bar a vote.
 const (
-	keyTerm  = "CurrentTerm"
-	keyVote  = "LastVoteCand"
-	keyLabel = "SubletLabel"
+	keyTerm     = "CurrentTerm"
+	keyVote     = "LastVoteCand"
+	keyVoteTerm = "LastVoteTerm"
+	keyLabel    = "SubletLabel"
 )
 
 // ErrDamaged marks a data folder whose content is not what was written.
@@ -56,18 +62,21 @@ type label struct {
 }
 
 // disk is a member's data folder: the log, the term and vote, and the newest snapshot. It adds what the library's
-// stores lack: checksums, a standing that can be read before Raft runs, and a stop at the first failed write, after
+// stores lack: a standing that can be read before Raft runs, and a stop at the first failed write, after
 // which the kernel may have dropped pages that it will later report as clean.
 type disk struct {
 	dir        string
 	bolt       *raftboltdb.BoltStore
+	entries    *segments.Log
 	files      *raft.FileSnapshotStore
 	beforeSync func()
 	// fail silences the member before it returns, so that nothing which a failed write should have kept is ever said.
 	fail func(error)
 
-	mapping sync.Mutex // Held during a write, which may move the mapping of the log.
-	closing sync.Mutex // Held while a snapshot is finished.
+	dropping           sync.Mutex // Held while entries are dropped.
+	syncing            sync.Mutex // Held to change synced. It is taken after dropping.
+	didAppend, didSync Signal
+	closing            sync.Mutex // Held while a snapshot is finished.
 
 	mu        sync.Mutex
 	label     label
@@ -78,20 +87,22 @@ type disk struct {
 	logged    int64  // Bytes of entries since the last snapshot began.
 	written   int64  // The same, since it was opened.
 	failed    error
-	writingAt time.Time // When the write in progress began.
+	synced    uint64      // The last entry that is safe.
+	unsynced  int64       // Bytes of entries since the last sync began.
+	writing   []time.Time // When each write in progress began, in order.
 	syncTimes recent
 }
 
 // openDisk opens a data folder, making it if need be, and checks all of it.
 func openDisk(dir string, beforeSync func(), fail func(error)) (_ *disk, err error) {
-	d := &disk{dir: dir, beforeSync: beforeSync, fail: fail}
+	d := &disk{dir: dir, beforeSync: func() {}, fail: fail}
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil { // bbolt panics, or faults, on a page that makes no sense.
 			err = damaged(dir, fmt.Errorf("%s: %v", logFile, cause))
 		}
-		if err != nil && d.bolt != nil {
-			_ = d.bolt.Close()
+		if err != nil {
+			_ = d.close()
 		}
 	}()
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -106,12 +117,35 @@ func openDisk(dir string, beforeSync func(), fail func(error)) (_ *disk, err err
 	if err := d.makeLog(); err != nil {
 		return nil, fmt.Errorf("make the log in %s: %w", dir, err)
 	}
-	// Saving the free list would rewrite it with every append, and it is long after a compaction.
-	options := bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, InitialMmapSize: 1 << 30}
-	if err := d.openBolt(options); err != nil {
+	if err := d.openBolt(bbolt.Options{}); err != nil {
 		return nil, err
 	}
-	return d, errors.Join(d.dropLeftovers(), syncPath(dir), syncPath(filepath.Dir(dir)))
+	if err := d.prepareEntries(); err != nil {
+		return nil, fmt.Errorf("prepare the log in %s: %w", dir, err)
+	}
+	d.beforeSync = beforeSync
+	return d, errors.Join(d.dropLeftovers(), segments.SyncPath(dir), segments.SyncPath(filepath.Dir(dir)))
+}
+
+func (d *disk) prepareEntries() (err error) {
+	if d.entries != nil {
+		return d.entries.Recover()
+	}
+	d.entries, err = segments.Create(filepath.Join(d.dir, entriesFolder), func() { d.beforeSync() })
+	if err == nil && d.label.Format == boltFormat {
+		return d.convert()
+	}
+	return err
+}
+
+func (d *disk) close() (err error) {
+	if d.entries != nil {
+		err = d.entries.Close()
+	}
+	if d.bolt != nil {
+		err = errors.Join(err, d.bolt.Close())
+	}
+	return err
 }
 
 // makeLog gives a new log its name only once it is whole, since a part of one would read as damage.
@@ -158,7 +192,7 @@ func (d *disk) inspect() error {
 		if err := d.inspectLabel(); err != nil {
 			return err
 		}
-		if err := d.inspectLog(); err != nil {
+		if err := d.inspectEntries(); err != nil {
 			return damaged(d.dir, err)
 		}
 		if err := d.bolt.Close(); err != nil {
@@ -167,6 +201,21 @@ func (d *disk) inspect() error {
 	}
 	if d.label.Cluster == 0 && d.last.later(d.snapshot) != (Position{}) {
 		return damaged(d.dir, errors.New("it holds entries but no cluster id"))
+	}
+	return nil
+}
+
+func (d *disk) inspectEntries() (err error) {
+	switch d.label.Format {
+	case boltFormat:
+		return d.inspectBoltEntries()
+	case diskFormat:
+		d.entries, err = segments.Open(filepath.Join(d.dir, entriesFolder), func() { d.beforeSync() })
+		if err != nil {
+			return err
+		}
+		first, last := d.entries.Bounds()
+		return d.inspectLog(first, last, d.entries.Read)
 	}
 	return nil
 }
@@ -182,8 +231,8 @@ func (d *disk) inspectLabel() error {
 	if err != nil {
 		return damaged(d.dir, err)
 	}
-	if d.label.Format != diskFormat {
-		return fmt.Errorf("%s has format %d, and this version reads only %d", d.dir, d.label.Format, diskFormat)
+	if d.label.Format != diskFormat && d.label.Format != boltFormat {
+		return fmt.Errorf("%s has format %d, and this version reads only up to %d", d.dir, d.label.Format, diskFormat)
 	}
 	if d.term, err = d.bolt.GetUint64([]byte(keyTerm)); err != nil {
 		return damaged(d.dir, fmt.Errorf("the term: %w", err))
@@ -217,16 +266,16 @@ func (d *disk) standing() Standing {
 // syncTimeLocked is the quickest of the last few writes, so that one hiccup doesn't count; or how long the disk has hung.
 func (d *disk) syncTimeLocked() time.Duration {
 	if d.stalledLocked() {
-		return time.Since(d.writingAt)
+		return time.Since(d.writing[0])
 	}
 	return d.syncTimes.least()
 }
 
-// slowestWrite returns the longest of the last few writes.
+// slowestWrite returns what a write to the bbolt file would take, by the longest of the last few syncs.
 func (d *disk) slowestWrite() time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.syncTimes.most()
+	return syncsPerWrite * d.syncTimes.most()
 }
 
 // stalled reports whether the write in progress has hung.
@@ -237,41 +286,40 @@ func (d *disk) stalled() bool {
 }
 
 func (d *disk) stalledLocked() bool {
-	return !d.writingAt.IsZero() && time.Since(d.writingAt) >= stallLimit
+	return len(d.writing) > 0 && time.Since(d.writing[0]) >= stallLimit
 }
 
-// write runs one transaction. If it succeeds, then runs under the lock.
-func (d *disk) write(what string, transaction func() error, then func()) error {
-	return d.writeBytes(what, 0, transaction, then)
-}
-
-// writeBytes times a write by each append's worth of its size. A leader writes more at once than its followers are sent,
-// and its disk would otherwise look slower than theirs under the same load.
-func (d *disk) writeBytes(what string, size int, transaction func() error, then func()) error {
-	began := time.Now()
+// write runs one write. If it succeeds, then runs under the lock, with how long it took.
+func (d *disk) write(what string, do func() error, then func(took time.Duration)) error {
 	d.mu.Lock()
-	err := d.failed
-	if d.writingAt.IsZero() {
-		d.writingAt = began
-	}
+	began, err := time.Now(), d.failed
+	d.writing = append(d.writing, began)
 	d.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	for range syncsPerWrite {
-		d.beforeSync()
-	}
-	d.mapping.Lock()
-	err = transaction()
-	if d.mapping.Unlock(); err != nil {
+	if err := do(); err != nil {
 		return d.broken(what, err)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.writingAt = time.Time{}
-	d.syncTimes.add(time.Since(began) / time.Duration(max(1, size/installRate)))
-	then()
+	place := slices.Index(d.writing, began)
+	d.writing = slices.Delete(d.writing, place, place+1)
+	then(time.Since(began))
 	return nil
+}
+
+// save sets one key in the bbolt file. If it succeeds, then runs under the lock.
+func (d *disk) save(what string, key, value []byte, then func()) error {
+	return d.write(what, func() error {
+		for range syncsPerWrite {
+			d.beforeSync()
+		}
+		return d.bolt.Set(key, value)
+	}, func(took time.Duration) {
+		d.syncTimes.add(took / syncsPerWrite)
+		then()
+	})
 }
 
 func (d *disk) broken(what string, cause error) error {
@@ -301,19 +349,15 @@ func (d *disk) relabel(change func(*label)) error {
 	if err != nil {
 		return err
 	}
-	return d.write("save the label", func() error { return d.bolt.Set([]byte(keyLabel), text) }, func() { d.label = next })
+	return d.save("save the label", []byte(keyLabel), text, func() { d.label = next })
 }
 
+// setTerm first syncs what this member appended as a leader. As a follower, it acknowledges whatever its log has.
 func (d *disk) setTerm(term uint64) error {
-	return d.write("save the term", func() error { return d.bolt.SetUint64([]byte(keyTerm), term) }, func() { d.term = term })
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path) //nolint:gosec // The member's own data folder.
-	if err != nil {
+	if err := d.sync(); err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return d.save("save the term", []byte(keyTerm), binary.BigEndian.AppendUint64(nil, term), func() { d.term = term })
 }
 
 // votes is the library's view of the term and the vote.
@@ -331,12 +375,12 @@ func (v votes) Set(key, value []byte) error {
 	if string(key) == keyVote && !v.mayVoteFor(string(value)) {
 		return errBehind
 	}
-	return v.write("save a vote", func() error { return v.bolt.Set(key, value) }, func() {})
+	return v.save("save a vote", key, value, func() {})
 }
 
 func (v votes) SetUint64(key []byte, value uint64) error {
 	if string(key) != keyTerm {
-		return v.write("save a vote", func() error { return v.bolt.SetUint64(key, value) }, func() {})
+		return v.save("save a vote", key, binary.BigEndian.AppendUint64(nil, value), func() {})
 	}
 	if value != v.standing().Term {
 		_ = v.setTerm(value) // The library would panic on an error. The member is already silent, and has said why.

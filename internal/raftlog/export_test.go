@@ -3,7 +3,7 @@ package raftlog
 import "github.com/hashicorp/raft"
 
 // Compact takes a snapshot now, and drops the log behind it.
-func (l *Log) Compact() error { return l.snapshot(l.engine.Load(), 0) }
+func (l *Log) Compact() error { return l.snapshot(l.engine.Load(), 1) }
 
 // CompactKeeping is Compact for a log that keeps some bytes for a joiner. It returns the first entry that is left.
 func (l *Log) CompactKeeping(bytes int64) (first uint64, _ error) {
@@ -18,7 +18,7 @@ func (l *Log) CompactKeeping(bytes int64) (first uint64, _ error) {
 func (l *Log) SnapshotIndex() uint64 { return l.disk.snapshotIndex() }
 
 // BreakDisk makes every later write fail.
-func (l *Log) BreakDisk() error { return l.disk.bolt.Close() }
+func (l *Log) BreakDisk() error { return l.disk.close() }
 
 // SendSnapshot sends this member's newest snapshot to a peer, as a leader does, and reports whether it was taken.
 func (l *Log) SendSnapshot(to Peer) (bool, error) {

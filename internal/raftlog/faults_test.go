@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member/membertest"
 	"sublet.example/sublet/internal/raftlog"
@@ -185,7 +186,7 @@ func TestADamagedFolderIsSetAsideAndCopiedAgain(t *testing.T) {
 	c.Settle()
 	c.Kill("b")
 	undo := c.Copy("b")
-	log := filepath.Join(c.Dir("b"), "log.db")
+	log, votes := filepath.Join(c.Dir("b"), "entries", "000000000001"), filepath.Join(c.Dir("b"), "log.db")
 	snapshots, _ := filepath.Glob(filepath.Join(c.Dir("b"), "snapshots", "*"))
 	for name, damage := range map[string]func(){
 		"a changed entry": func() {
@@ -196,6 +197,9 @@ func TestADamagedFolderIsSetAsideAndCopiedAgain(t *testing.T) {
 		"zeroed pages":      func() { rewrite(t, log, func(b []byte) []byte { clear(b[2*os.Getpagesize():]); return b }) },
 		"a zeroed start":    func() { rewrite(t, log, func(b []byte) []byte { clear(b[:len(b)/2]); return b }) },
 		"no log":            func() { must(t, os.Remove(log)) },
+		"no votes":          func() { must(t, os.Remove(votes)) },
+		"votes of one page": func() { rewrite(t, votes, func(b []byte) []byte { return b[:os.Getpagesize()] }) },
+		"zeroed votes":      func() { rewrite(t, votes, func(b []byte) []byte { clear(b[2*os.Getpagesize():]); return b }) },
 		"no snapshot":       func() { must(t, os.RemoveAll(snapshots[0])) },
 		"a changed snapshot": func() {
 			rewrite(t, filepath.Join(snapshots[0], "state.bin"), func(b []byte) []byte { b[len(b)-1]++; return b })
@@ -289,5 +293,47 @@ func TestTheFirstAppendAfterASnapshotCanBeRepeated(t *testing.T) {
 	}
 	c.Kill(leader)
 	w.Write(20)
+	w.Check()
+}
+
+// Its followers have them by then, but a leader that counted its own copy early would need only one of the two.
+func TestALeaderCommitsNothingThatItHasNotSynced(t *testing.T) {
+	c, w := run(t)
+	leader, others := c.Settle()
+	c.Kill(others[1])
+	before, hung := c.Member(leader).Standing(), make(chan struct{})
+	c.OnSync(leader, func() { <-hung })
+	defer close(hung)
+	w.Load()
+	c.Await("the follower to have more", func() bool { return c.Member(others[0]).Standing().Last.Index > before.Last.Index })
+	c.Await("the disk to count as hung", func() bool { return c.Member(leader).Standing().Stalled() })
+	if acknowledged := w.Acknowledged(); len(acknowledged) > 0 {
+		t.Errorf("%d ids were acknowledged, and are on one disk", len(acknowledged))
+	}
+}
+
+func TestMembersThatAreFarApartLoseNothingWhileAppendsOverlap(t *testing.T) {
+	c, w := run(t)
+	w.Load()
+	for round := range 3 {
+		c.Heal()
+		for _, name := range c.Names {
+			c.Spoil(netfault.Conditions{Delay: 40 * time.Millisecond}, name, c.Names...)
+		}
+		var leader raftlog.Standing
+		c.Await("all to keep up, and the leader to know the distance", func() bool {
+			leader, _ = c.Status().Leader()
+			return leader.CommitTime >= 40*time.Millisecond && c.Status().OKToStop(leader.Name) == nil
+		})
+		w.Write(100)
+		if round == 1 {
+			c.Cut(leader.Name, append(c.Names, "broker")...)
+		} else {
+			c.Kill(leader.Name)
+			c.Wipe(leader.Name)
+			c.Start(leader.Name)
+		}
+		w.Write(100)
+	}
 	w.Check()
 }

@@ -12,7 +12,7 @@ func TestAFolderOpensWheneverItsFirstStartWasKilled(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		return d.bolt.Close()
+		return d.close()
 	}
 	for range 20 {
 		dir, killed, opened := t.TempDir(), t.TempDir(), make(chan error, 1)

@@ -33,7 +33,7 @@ func Found(dir, name string, members []Peer, genesis Genesis) (grant.ClusterID, 
 		return 0, err
 	}
 	err = d.found(name, members, genesis)
-	return d.standing().Cluster, errors.Join(err, d.bolt.Close())
+	return d.standing().Cluster, errors.Join(err, d.close())
 }
 
 // Found makes this member the first of a new cluster, if it and all the others are running with empty folders.
@@ -95,7 +95,7 @@ func Salvage(dir string, machine Machine) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.replay(machine), d.bolt.Close())
+	return errors.Join(d.replay(machine), d.close())
 }
 
 func (d *disk) replay(machine Machine) error {

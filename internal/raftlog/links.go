@@ -143,6 +143,14 @@ func (s *links) answersWithin(age time.Duration) map[string]Standing {
 	return answers
 }
 
+// timesTo returns the round trip to a peer, and what a sync takes there.
+func (s *links) timesTo(name string) (roundTrip, sync time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	k, _ := s.ofLocked(name, plain)
+	return k.roundTrips.least(), k.answer.SyncTime
+}
+
 func (s *links) refuses(name string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -59,7 +59,7 @@ type Options struct {
 	// Dial opens every outgoing connection; TLS goes on top. Nil means a net.Dialer.
 	Dial  func(ctx context.Context, network, address string) (net.Conn, error)
 	Moves *Moves // Set it to share what the member learns with other dials.
-	// BeforeSync, if set, runs before each sync of the disk.
+	// BeforeSync, if set, runs before each sync of the disk, once the folder is open.
 	BeforeSync func()
 	Logger     *slog.Logger  // Nil means slog.Default.
 	Reads      uint32        // The newest format of entries that the Machine reads. Only [Log.AllRead] looks at it.
@@ -160,7 +160,7 @@ func Open(options Options, machine Machine) (*Log, error) {
 	}
 	l.setAside = hasSetAside(options.Dir)
 	if owner := l.disk.label.Name; owner != "" && owner != options.Name {
-		return nil, errors.Join(fmt.Errorf("%s belongs to member %q, not %q", options.Dir, owner, options.Name), l.disk.bolt.Close())
+		return nil, errors.Join(fmt.Errorf("%s belongs to member %q, not %q", options.Dir, owner, options.Name), l.disk.close())
 	}
 	l.applier = &applier{machine: machine, disk: l.disk, rest: l.rest}
 	l.workers.Go(func() { l.stop(l.run()) })
@@ -180,7 +180,7 @@ func (l *Log) Stop(reason error) { l.stop(reason) }
 func (l *Log) Close() error {
 	l.stop(ErrClosed)
 	l.workers.Wait()
-	return l.disk.bolt.Close()
+	return l.disk.close()
 }
 
 func (l *Log) run() error {
@@ -201,11 +201,7 @@ func (l *Log) run() error {
 	if l.options.AddsMembers {
 		l.workers.Go(l.addListedMembers)
 	}
-	l.workers.Go(func() {
-		for l.sleep(compactEvery) {
-			l.disk.shedPages()
-		}
-	})
+	l.workers.Go(func() { l.disk.keepSyncing(l.ctx) })
 	for {
 		select {
 		case leads := <-e.LeaderCh():

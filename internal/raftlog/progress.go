@@ -15,8 +15,8 @@ const (
 	judgeEvery = 100 * time.Millisecond
 	// slowCommit is the commit time from which a leader looks for a much quicker member.
 	slowCommit = 100 * time.Millisecond
-	// LateCommit is the commit time from which renewals are at risk. A busy leader takes up to four of them to answer a
-	// call, and a broker whose calls take 2.4 s can renew nothing.
+	// LateCommit is the commit time from which renewals are at risk. A call can wait behind several, and a broker whose
+	// calls take 2.4 s can renew nothing.
 	LateCommit = 600 * time.Millisecond
 	// stuckAfter is how long nothing may be committed, or applied, before that counts as the commit time. TCP gets over
 	// three losses of one packet in less.
@@ -119,11 +119,15 @@ func challenger(leader Standing, answers map[string]Standing) (Standing, advanta
 
 // watchProgress has a leader give way to a member that would do better.
 func (l *Log) watchProgress(e *engine) {
-	var committed uint64
+	var committed, lead uint64
 	var was advantage
 	committedAt, since := time.Now(), time.Now()
 	for l.sleep(judgeEvery) {
-		if index := e.CommitIndex(); index != committed || index >= e.LastIndex() || l.Lead() == 0 {
+		if now := l.Lead(); now != lead { // The library says that it has lost the lead only once it has saved the next term.
+			lead = now
+			l.applier.changed.Fire()
+		}
+		if index := e.CommitIndex(); index != committed || index >= e.LastIndex() || lead == 0 {
 			committed, committedAt = index, time.Now()
 		}
 		e.uncommittedFor.Store(int64(time.Since(committedAt)))

@@ -9,12 +9,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/hashicorp/raft"
+	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/raftlog/segments"
 )
 
 var three = []Peer{{"a", "a.test:1"}, {"b", "b.test:1"}, {"c", "c.test:1"}}
@@ -120,8 +123,9 @@ func foundWith(t *testing.T, dir string, entries ...string) *disk {
 }
 
 func TestTheDiskKnowsItsPositionThroughTruncationAndCompaction(t *testing.T) {
+	const compactionStep = 256
 	d := foundWith(t, t.TempDir(), slices.Repeat([]string{"x"}, compactionStep+20)...)
-	defer d.bolt.Close()
+	defer d.close()
 	const last = compactionStep + 21
 	check(t, d.DeleteRange(last-4, last))
 	check(t, d.DeleteRange(2, compactionStep+5))
@@ -136,7 +140,7 @@ func TestTheDiskKnowsItsPositionThroughTruncationAndCompaction(t *testing.T) {
 
 func TestAMemberThatIsBehindCannotSaveAVoteForItself(t *testing.T) {
 	d := foundWith(t, t.TempDir())
-	defer d.bolt.Close()
+	defer d.close()
 	v := votes{d, func(candidate string) bool { return candidate != "a" }}
 	if own, other := v.Set([]byte(keyVote), []byte("a")), v.Set([]byte(keyVote), []byte("b")); !errors.Is(own, errBehind) || other != nil {
 		t.Errorf("got %v and %v", own, other)
@@ -156,35 +160,71 @@ func TestTheLibraryStillUsesTheseKeys(t *testing.T) {
 	check(t, err)
 	<-r.LeaderCh()
 	check(t, r.Shutdown().Error())
-	if vote, _ := store.Get([]byte(keyVote)); r.CurrentTerm() <= 40 || string(vote) != "a.test:1" {
+	votedIn, _ := store.GetUint64([]byte(keyVoteTerm))
+	if vote, _ := store.Get([]byte(keyVote)); r.CurrentTerm() <= 40 || votedIn != r.CurrentTerm() || string(vote) != "a.test:1" {
 		t.Errorf("it leads in term %d, and voted for %q", r.CurrentTerm(), vote)
 	}
 }
 
 var writeSample = flag.Bool("write-sample", false, "save a sample of the data folder; never replace that of a release")
 
+// A sample has each file of its log packed with gzip.
 func TestASavedFolderOpens(t *testing.T) {
-	const sample = "testdata/folder-v1"
 	if *writeSample {
-		d := foundWith(t, sample, " second", " third")
-		check(t, d.bolt.Close())
-		log, err := os.ReadFile(filepath.Join(sample, logFile))
-		var packed bytes.Buffer
-		w := gzip.NewWriter(&packed)
-		_, _ = w.Write(log[:min(len(log), 1<<17)]) // The rest is room to grow.
-		check(t, errors.Join(err, w.Close(), os.Remove(filepath.Join(sample, logFile)), os.WriteFile(sample+"/log.db.gz", packed.Bytes(), 0o600)))
+		const sample = "testdata/folder-v2"
+		check(t, foundWith(t, sample, " second", " third").close())
+		for _, path := range []string{sample + "/log.db", sample + "/entries/000000000001"} {
+			content, err := os.ReadFile(path)
+			var packed bytes.Buffer
+			w := gzip.NewWriter(&packed)
+			_, _ = w.Write(content)
+			check(t, errors.Join(err, w.Close(), os.Remove(path), os.WriteFile(path+".gz", packed.Bytes(), 0o600)))
+		}
 	}
+	for _, sample := range []string{"testdata/folder-v1", "testdata/folder-v2"} {
+		dir := unpack(t, sample)
+		for range 2 {
+			var got tape
+			if check(t, Salvage(dir, &got)); got.String() != "first second third" {
+				t.Errorf("%s has %q", sample, got.String())
+			}
+		}
+	}
+}
+
+func unpack(t *testing.T, sample string) string {
 	dir := t.TempDir()
 	check(t, os.CopyFS(dir, os.DirFS(sample)))
-	packed, err := os.ReadFile(sample + "/log.db.gz")
+	files, err := filepath.Glob(dir + "/entries/*.gz")
 	check(t, err)
-	r, err := gzip.NewReader(bytes.NewReader(packed))
+	for _, path := range append(files, dir+"/log.db.gz") {
+		packed, err := os.ReadFile(path)
+		check(t, err)
+		r, err := gzip.NewReader(bytes.NewReader(packed))
+		check(t, err)
+		content, err := io.ReadAll(r)
+		check(t, errors.Join(err, os.Remove(path), os.WriteFile(strings.TrimSuffix(path, ".gz"), content, 0o600)))
+	}
+	return dir
+}
+
+func TestAConversionThatWasCutShortIsDoneAgainAndKeepsTheVote(t *testing.T) {
+	dir := unpack(t, "testdata/folder-v1")
+	old, err := raftboltdb.NewBoltStore(filepath.Join(dir, logFile))
 	check(t, err)
-	log, err := io.ReadAll(r)
-	check(t, errors.Join(err, os.WriteFile(filepath.Join(dir, logFile), log, 0o600)))
-	var got tape
-	if check(t, Salvage(dir, &got)); got.String() != "first second third" {
-		t.Errorf("got %q", got.String())
+	check(t, errors.Join(old.SetUint64([]byte(keyTerm), 7), old.SetUint64([]byte(keyVoteTerm), 7), old.Set([]byte(keyVote), []byte("b")), old.Close()))
+	half, err := segments.Create(filepath.Join(dir, entriesFolder), func() {})
+	check(t, err)
+	check(t, errors.Join(half.Append([]*raft.Log{{Index: 2, Term: 2}}), half.Close()))
+	for range 2 {
+		d, err := openDisk(dir, func() {}, func(error) {})
+		check(t, err)
+		vote, _ := d.bolt.Get([]byte(keyVote))
+		votedIn, _ := d.bolt.GetUint64([]byte(keyVoteTerm))
+		if s := d.standing(); s.Term != 7 || votedIn != 7 || string(vote) != "b" || s.Last != (Position{2, 3}) || d.label.Format != diskFormat {
+			t.Errorf("it has %+v, and voted for %q in term %d", s, vote, votedIn)
+		}
+		check(t, d.close())
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 
 	"github.com/hashicorp/raft"
+
+	"sublet.example/sublet/internal/raftlog/segments"
 )
 
 // The library's layout of its snapshots.
@@ -69,7 +71,7 @@ func (s *sink) Write(p []byte) (int, error) {
 	if s.unsynced += n; err == nil && s.unsynced >= syncEvery {
 		s.unsynced = 0
 		s.disk.beforeSync()
-		err = syncPath(filepath.Join(s.disk.dir, snapshotFolder, s.ID()+unfinishedSuffix, snapshotFile))
+		err = segments.SyncPath(filepath.Join(s.disk.dir, snapshotFolder, s.ID()+unfinishedSuffix, snapshotFile))
 	}
 	if err != nil {
 		return n, s.disk.broken("write a snapshot", err)

@@ -52,7 +52,7 @@ var _ raft.WithPreVote = (*transport)(nil) // Without it the library would turn 
 func newTransport(l *Log, logger hclog.Logger) *transport {
 	network := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
 		Stream: streams{l, l.accepted}, Logger: logger, MaxPool: idlePerPeer, Timeout: rpcTimeout,
-		MaxRPCsInFlight: 1, // No pipeline: what queues behind one append shares the next sync.
+		MaxRPCsInFlight: maxInFlight,
 	})
 	network.TimeoutScale = installRate * int(rpcTimeout/time.Second)
 	t := &transport{
@@ -191,33 +191,55 @@ func route(id raft.ServerID, address raft.ServerAddress) raft.ServerAddress {
 func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress,
 	request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
 ) error {
-	count, size := fitting(request.Entries)
-	request.Entries = request.Entries[:count] // The library goes on from the last that was sent.
-	// The library's follower would commit up to its own last entry, which may lie past what this append has matched.
-	request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
+	size := trimAppend(request)
 	heartbeat := request.PrevLogEntry == 0 && len(request.Entries) == 0
 	send := func(n *raft.NetworkTransport) error {
 		return n.AppendEntries(id, route(id, address), request, response)
 	}
 	for {
-		var err error
-		switch e := t.log.engine.Load(); {
-		case e != nil && e.resigned.Load() == request.Term:
-			return ErrNotLeader
-		case t.log.disk.stalled():
-			err = errStalled
+		err := t.maySpeak(request.Term)
+		switch {
+		case err != nil:
 		case size < bulky:
 			err = send(t.network)
 		default:
 			err = t.lanes.send(cargo{to: id}, send)
 		}
-		if err == nil && response.Success && count > 0 {
-			t.log.joiners.advance(id, request.Entries[count-1].Index, size)
+		if err == nil && response.Success {
+			return t.acknowledged(id, request)
 		}
 		if err == nil || heartbeat || !t.log.sleep(retryEvery) || !t.stillReplicating(id, request.Term) {
 			return err
 		}
 	}
+}
+
+// trimAppend makes an append fit for sending, and returns its bytes.
+func trimAppend(request *raft.AppendEntriesRequest) int {
+	count, size := fitting(request.Entries)
+	request.Entries = request.Entries[:count] // The library goes on from the last that was sent.
+	// The library's follower would commit up to its own last entry, which may lie past what this append has matched.
+	request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(count))
+	return size
+}
+
+// acknowledged returns once the library may count an append that a peer has taken.
+func (t *transport) acknowledged(id raft.ServerID, request *raft.AppendEntriesRequest) error {
+	if count, size := fitting(request.Entries); count > 0 {
+		t.log.joiners.advance(id, request.Entries[count-1].Index, size)
+	}
+	return t.log.disk.awaitSync(t.log.ctx, request)
+}
+
+// maySpeak returns an error while a leader must be silent, so that the others elect another.
+func (t *transport) maySpeak(term uint64) error {
+	if e := t.log.engine.Load(); e != nil && e.resigned.Load() == term {
+		return ErrNotLeader
+	}
+	if t.log.disk.stalled() {
+		return errStalled
+	}
+	return nil
 }
 
 // fitting returns how many entries one append may carry, and their bytes. The library bounds only their number.
@@ -296,10 +318,6 @@ func (t *transport) TimeoutNow(id raft.ServerID, address raft.ServerAddress,
 	request *raft.TimeoutNowRequest, response *raft.TimeoutNowResponse,
 ) error {
 	return t.network.TimeoutNow(id, route(id, address), request, response)
-}
-
-func (*transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft.AppendPipeline, error) {
-	return nil, raft.ErrPipelineReplicationNotSupported
 }
 
 func (t *transport) Close() error {

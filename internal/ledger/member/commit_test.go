@@ -11,12 +11,17 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member/membertest"
 	"sublet.example/sublet/internal/pki"
 )
 
-var paceFor = flag.Duration("pace-for", 20*time.Second, "how long each rate of BenchmarkCommit runs")
+var (
+	paceFor   = flag.Duration("pace-for", 20*time.Second, "how long each rate of BenchmarkCommit runs")
+	roundTrip = flag.Duration("round-trip", 0, "between the members of BenchmarkCommit")
+	syncDelay = flag.Duration("sync-delay", 0, "added to each of their syncs")
+)
 
 // BenchmarkCommit offers a fixed rate of commands, a batch each millisecond, from a client outside the members. Each
 // container takes three: its intent, its start and its end. Latency runs from when a batch was due.
@@ -30,6 +35,10 @@ func pace(b *testing.B, containersPerBatch int) {
 	const nodes = 20_000
 	c := membertest.Run(b, "a", "b", "c")
 	w := membertest.NewWriter(b, c.Client(pki.Broker))
+	for _, name := range c.Names {
+		c.Spoil(netfault.Conditions{Delay: *roundTrip}, name, c.Names...)
+		c.OnSync(name, func() { time.Sleep(*syncDelay) })
+	}
 	var attach ledger.Batch
 	for i := range nodes {
 		attach.Attaches = append(attach.Attaches, ledger.Attach{Node: fmt.Sprint("node-", i), Machine: "m", Incarnation: 1, Attempt: 1})

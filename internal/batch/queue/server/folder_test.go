@@ -71,7 +71,7 @@ func TestALoneSchedulerDoesNotStartOnPartOfItsFolder(t *testing.T) {
 	s.stop()
 	halve := func(path string) error { return os.Truncate(path, must(os.Stat(path)).Size()/2) }
 	for name, harm := range map[string]func(string) error{"removed": os.RemoveAll, "halved": halve} {
-		for _, part := range []string{"log", "log/log.db", "log/snapshots", "log/snapshots/*/state.bin", "queue-db", "queue-db/*.sst", "queue-db/MANIFEST*"} {
+		for _, part := range []string{"log", "log/log.db", "log/entries", "log/entries/*", "log/snapshots", "log/snapshots/*/state.bin", "queue-db", "queue-db/*.sst", "queue-db/MANIFEST*"} {
 			dir := copyOf(t, whole)
 			for _, path := range must(filepath.Glob(filepath.Join(dir, part))) {
 				_ = harm(path) // A folder can't be halved.

@@ -182,7 +182,8 @@ func (c *cluster) damageMembersDisk(ctx context.Context, _ *rand.Rand) error {
 	if err := c.parts[name].Kill(); err != nil {
 		return err
 	}
-	file := filepath.Join(c.disk(name), "log.db")
+	segments, _ := filepath.Glob(filepath.Join(c.disk(name), "entries", "*")) // The pattern is sound.
+	file := slices.Max(append(segments, ""))
 	data, err := os.ReadFile(file)
 	if err != nil || !bytes.Contains(data, []byte(ask.ID)) {
 		return errors.Join(fmt.Errorf("%s is not in %s", ask.ID, file), err)
@@ -196,7 +197,7 @@ func (c *cluster) damageMembersDisk(ctx context.Context, _ *rand.Rand) error {
 		return err
 	}
 	said := c.output(name)[since:]
-	aside, _ := filepath.Glob(filepath.Join(c.disk(name), "damaged-*", "log.db")) // The pattern is sound.
+	aside, _ := filepath.Glob(filepath.Join(c.disk(name), "damaged-*", "entries", filepath.Base(file))) // The pattern is sound.
 	if data, err = os.ReadFile(file); err != nil {
 		return err
 	}

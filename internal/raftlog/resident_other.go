@@ -1,5 +1,0 @@
-//go:build !linux
-
-package raftlog
-
-func (d *disk) shedPages() {}

@@ -50,7 +50,7 @@ func New(tb testing.TB) *Cluster {
 	c.peer = fmt.Sprint("http://127.0.0.1:", port+2)
 	c.startEtcd()
 
-	own, err := c.CA.Issue(pki.Request{Identity: pki.Identity{Role: pki.Broker, Name: "kube-apiserver"}, Hosts: []string{"127.0.0.1", HostFromGuest}})
+	own, err := c.CA.Issue(pki.Request{Identity: pki.Identity{Role: pki.Broker, Name: "kube-apiserver"}, Hosts: []string{"127.0.0.1", HostFromGuest, "10.96.0.1"}})
 	Must(tb, err)
 	Must(tb, own.Write(c.dir))
 	Must(tb, os.WriteFile(c.path("tokens"), []byte(AdminToken+",admin,1,system:masters\n"), 0o600))
@@ -83,7 +83,8 @@ func (c *Cluster) StartServer() {
 		"--tls-cert-file", cert, "--tls-private-key-file", key, "--kubelet-client-certificate", cert, "--kubelet-client-key", key,
 		"--service-account-issuer=https://kubernetes.default.svc",
 		"--service-account-key-file", c.path("signer"), "--service-account-signing-key-file", c.path("signer"),
-		"--token-auth-file", c.path("tokens"), "--authorization-mode=RBAC", "--kubelet-preferred-address-types=InternalIP")
+		"--feature-gates=WatchList=false", // With it, Spark can't watch pods through etcd 3.4.
+		"--token-auth-file", c.path("tokens"), "--authorization-mode=RBAC", "--allow-privileged", "--kubelet-preferred-address-types=InternalIP")
 	c.server.Await("the API server", func() bool {
 		_, err := c.Try("", "get", "--raw=/readyz")
 		return err == nil

@@ -29,7 +29,7 @@ const Plugin = "sublet"
 
 // KillMarker begins the termination message of each container that a node kills, and is in the error of each that it does not let
 // start. The API server holds back a status that has it, or LatchPath, until the pod is deleted with its reason.
-const KillMarker = "sublet: "
+const KillMarker = "sublet-stopped: "
 
 // Overhead is the memory of a pod's shim and sandbox, which run outside batch's cgroup. A pod's spec requests it on top of the pod's own.
 const Overhead = 24 * grant.MiB

@@ -19,6 +19,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/kube/lentpod"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/driver/kubelet"
 	"sublet.example/sublet/internal/node/host"
@@ -129,7 +130,7 @@ func (p *testPod) mountTmpfs(path string) string {
 
 func (p *testPod) expectShut(reason container.Reason) {
 	p.t.Helper()
-	if err := p.create("again"); err == nil || !strings.HasPrefix(err.Error(), "sublet: "+reason.String()) {
+	if err := p.create("again"); err == nil || !strings.HasPrefix(err.Error(), lentpod.KillMarker+reason.String()) {
 		p.t.Errorf("a restart got %v", err)
 	}
 	if _, err := os.Stat(p.gate.Ticket()); err == nil {
@@ -160,7 +161,7 @@ func TestAKillTakesEveryProcessOfAPodAndTellsTheKubeletWhy(t *testing.T) {
 			t.Errorf("%s still runs", exe)
 		}
 	}
-	for name, want := range map[string]string{"init": "its own", "main": "sublet: reclaimed_memory", "sidecar": "sublet: reclaimed_memory"} {
+	for name, want := range map[string]string{"init": "its own", "main": lentpod.KillMarker + "reclaimed_memory", "sidecar": lentpod.KillMarker + "reclaimed_memory"} {
 		linuxtest.Eventually(t, name+" has the message "+want, func() bool { return readFile(p.terminationLog(name)) == want })
 	}
 	p.expectShut(container.ReclaimedMemory)

@@ -24,8 +24,8 @@ spec:
         .filter(c, has(c.state.terminated)).map(c, c.state.terminated)
     - name: killed # By its node, by the latch, or by a loss of power.
       expression: >-
-        variables.ends.exists(e, e.?message.orValue('').startsWith('sublet: ') || e.?reason.orValue('').endsWith('Unknown') ||
-        e.?reason.orValue('') == 'StartError' && e.?message.orValue('').matches('sublet: |/proc/sublet-has-not-admitted-this-pod'))
+        variables.ends.exists(e, e.?message.orValue('').startsWith('sublet-stopped: ') || e.?reason.orValue('').endsWith('Unknown') ||
+        e.?reason.orValue('') == 'StartError' && e.?message.orValue('').matches('sublet-stopped: |/proc/sublet-has-not-admitted-this-pod'))
   validations:
     - expression: "!variables.killed || has(object.metadata.deletionTimestamp) && object.status.phase in ['Failed', 'Succeeded']"
       message: Sublet has not yet said why this pod ended

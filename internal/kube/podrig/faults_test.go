@@ -1,0 +1,168 @@
+//go:build linux
+
+package podrig
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/lab/kit/netfault"
+)
+
+// fault is something that breaks, and is then mended.
+type fault struct {
+	name        string
+	begin, mend func()
+	lasts       time.Duration
+	goneBy      time.Duration // When promise 3 says that all work is gone. Zero if it need not be.
+}
+
+func faults(r *Rig) []fault {
+	const brief = 5 * time.Second
+	long := grant.DefaultLease.Expiry + 25*time.Second
+	signal := func(signal, unit string) func() {
+		return func() { r.Guest("systemctl kill --kill-whom=main --signal=" + signal + " " + unit) }
+	}
+	set := func(gate *netfault.Gate, cut bool) func() {
+		return func() { gate.Set(netfault.Conditions{Deaf: cut, Mute: cut}) }
+	}
+	var all []fault
+	for _, unit := range []string{"sublet-agent", "sublet-keeper", "sublet-nri", "kubelet", "containerd"} { // systemd starts each again.
+		all = append(all, fault{name: "a kill of " + unit, begin: signal("KILL", unit), mend: func() {}})
+	}
+	return append(all,
+		fault{"a reload of systemd", func() { r.Guest("systemctl daemon-reload") }, func() {}, 0, 0},
+		fault{"a pause of the plugin", signal("STOP", "sublet-nri"), signal("CONT", "sublet-nri"), 4 * brief, 0},
+		fault{"a pause of the kubelet", signal("STOP", "kubelet"), signal("CONT", "kubelet"), 4 * brief, 0},
+		fault{"a brief pause of the agent", signal("STOP", "sublet-agent"), signal("CONT", "sublet-agent"), brief, 0},
+		fault{"a long pause of the agent", signal("STOP", "sublet-agent"), signal("CONT", "sublet-agent"), long, grant.DefaultLease.Hold},
+		fault{"a cut from the brokers", set(r.ToBrokers, true), set(r.ToBrokers, false), long, grant.DefaultLease.Expiry},
+		fault{"a cut from the API server", set(r.ToAPIServer, true), set(r.ToAPIServer, false), 4 * brief, 0},
+		fault{"a kill of the API server", r.KillServer, r.StartServer, brief, 0},
+		fault{"a pause of the adapter", func() { r.Adapter.Signal(syscall.SIGSTOP) }, func() { r.Adapter.Signal(syscall.SIGCONT) }, long, 38 * time.Second},
+		fault{"a kill of the adapter", func() { r.Adapter.Kill() }, r.StartAdapter, 0, 0},
+		fault{"a power cut", r.PowerCut, func() {}, 0, 0},
+	)
+}
+
+// stream keeps some Jobs of one short pod each under way. One Job of many pods would back off for minutes after a few kills.
+type stream struct {
+	*witness
+	made int
+}
+
+func (s *stream) topUp() {
+	const atOnce = 3
+	finished, err := s.Try("", "get", "jobs", "-o", "jsonpath={.items[*].status.completionTime}")
+	for ; err == nil && s.made < len(strings.Fields(finished))+atOnce; s.made++ {
+		script := fmt.Sprintf("[ -e /dev/sublet-admission ] || say unadmitted; say start; for i in $(seq %d); do sleep 2; say beat; done; say done", 2+3*(s.made%atOnce))
+		s.Apply(job("j"+strconv.Itoa(s.made), "", "terminationGracePeriodSeconds: 1, containers: ["+s.container("main", 32, script, "")+"]"))
+	}
+}
+
+// awaitProgress returns once a pod that starts after the call has finished.
+func (s *stream) awaitProgress() {
+	from := len(s.heard())
+	s.Await("a new pod to finish", func() bool {
+		s.topUp()
+		since := s.heard()[from:]
+		return slices.ContainsFunc(since, func(done word) bool {
+			return done.text == "done" && slices.ContainsFunc(since, func(w word) bool { return w.pod == done.pod && w.text == "start" })
+		})
+	})
+}
+
+// TestFaults goes by what the pods themselves say. Each Job must complete and count no failure, no pod may start twice or run beside
+// its replacement, and none may outlive its node's lease.
+func TestFaults(t *testing.T) {
+	r := Start(t, Options{Packaged: true, Driver: *driver})
+	s := &stream{witness: newWitness(r)}
+	s.awaitProgress()
+	for i, f := range faults(r) {
+		stayer := "stays" + strconv.Itoa(i)
+		if f.goneBy > 0 {
+			r.Apply(fmt.Sprintf("{apiVersion: v1, kind: Pod, metadata: {name: %s}, spec: {containers: [%s]}}", stayer,
+				s.container("main", 32, "say start; while sleep 1; do say beat; done", "")))
+			s.hear(stayer, "beat", time.Time{})
+		}
+		s.topUp()
+		f.begin()
+		began := time.Now()
+		time.Sleep(f.lasts)
+		if all := s.heard(); f.goneBy > 0 {
+			last := all[len(all)-1]
+			t.Logf("in %s, the last pod ran for %v", f.name, last.at.Sub(began).Round(time.Second))
+			if last.at.Sub(began) > f.goneBy {
+				t.Errorf("%s outlived the lease", last.pod)
+			}
+		}
+		f.mend()
+		mended := time.Now()
+		s.awaitProgress()
+		r.AwaitValue("pod/"+stayer, ".metadata.name", "")
+		t.Logf("after %s, a new pod had finished in %v", f.name, time.Since(mended).Round(time.Second))
+	}
+	for i := range s.made {
+		r.awaitComplete("j" + strconv.Itoa(i))
+		s.hear(fmt.Sprintf("j%d-", i), "done", time.Time{})
+	}
+	s.expectEachPodOnce()
+	r.awaitNoPodGroups()
+}
+
+func (s *stream) expectEachPodOnce() {
+	newest, started := map[string]string{}, map[string]bool{}
+	for _, w := range s.heard() {
+		job, _, _ := strings.Cut(w.pod, "-")
+		switch {
+		case w.text == "unadmitted" || w.text == "start" && started[w.pod]:
+			s.t.Errorf("%s said %s at %v", w.pod, w.text, w.at)
+		case !started[w.pod]:
+			newest[job], started[w.pod] = w.pod, true
+		case newest[job] != w.pod:
+			s.t.Errorf("%s still ran at %v, beside %s", w.pod, w.at, newest[job])
+		}
+	}
+	s.t.Logf("%d Jobs, and %d pods that started", s.made, len(started))
+}
+
+// TestTheDaemonSetsLife has a pod outlive the agent's container, and get notice of a drain. Then the agent is removed, as an uninstall does.
+func TestTheDaemonSetsLife(t *testing.T) {
+	r := Start(t, Options{})
+	w, checkout := newWitness(r), startService(r, "checkout", 500, 64)
+	hook := fmt.Sprintf(`lifecycle: {preStop: {exec: {command: [wget, -qO-, "http://%s/polite/handover"]}}}`, w.address)
+	r.Apply("{apiVersion: v1, kind: Pod, metadata: {name: polite}, spec: {containers: [" +
+		w.container("main", 32, "trap 'echo goodbye; exit' TERM; while sleep 1; do say beat; done", hook) + "]}}")
+	w.hear("polite", "beat", time.Time{})
+	id := r.idOf("polite")
+
+	const keeper = "pgrep -f -- '[-]-transient'"
+	first := r.Guest(keeper)
+	r.Guest("kill -9 $(pidof sublet-agent)")
+	r.Await("the next agent to start its own keeper", func() bool { now, err := r.TryGuest(keeper); return err == nil && !strings.Contains(now, first) })
+	w.hear("polite", "beat", time.Now().Add(grant.DefaultLease.Expiry))
+	r.Kubectl("debug", "polite", "--profile=baseline", "--image", BusyBox, "--", "nc", "-l", "-p", "82")
+	if group := r.Guest("until pid=$(pgrep -fx 'nc -l -p 82'); do sleep 1; done; cat /proc/$pid/cgroup"); !strings.Contains(group, "/lent.slice/") {
+		t.Errorf("a debug container runs in %s", group)
+	}
+
+	r.Operate("drain", Node, "--within=45s")
+	w.hear("polite", "handover", time.Time{})
+	r.awaitEvent("polite", "Drained", "")
+	if output := r.Operate("logs", id); !strings.Contains(output, "goodbye") {
+		t.Errorf("its last output is %q", output)
+	}
+
+	r.Kubectl("-n", "sublet", "delete", "daemonset", "sublet-agent")
+	r.Await("nothing of Sublet to be left", func() bool {
+		return r.Guest(`shopt -s nullglob; echo /sys/fs/cgroup/{lent,sublet}* /run/sublet* /var/lib/sublet*; systemctl list-units --plain --no-legend 'lent*'; `+
+			keeper+" || true") == ""
+	})
+	checkout.expectUnharmed()
+}

@@ -80,7 +80,7 @@ func (w *Window) leave(allowed, moved int, took time.Duration) {
 	}
 	if took > w.fastest+w.queueing {
 		w.size = max(w.least, w.size-allowed/2)
-	} else if 4*(w.used+moved) >= w.size { // A window that is hardly used says nothing of the path.
+	} else if 8*(w.used+moved) >= w.size { // A window that is hardly used says nothing of the path.
 		w.size = min(w.most, w.size+moved/2)
 	}
 	select {

@@ -65,3 +65,18 @@ func TestOneWindowFillsEachLinkAndQueuesLittleOnIt(t *testing.T) {
 		}
 	})
 }
+
+func TestALoneSenderOfWholeBlocksSoonGetsAllThatItWants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, moved := New(128*KiB, 16*MiB, 100*time.Millisecond), 0
+		for range 40 {
+			_ = w.Use(t.Context(), MiB, func(allowed int) (int, error) {
+				moved = allowed - allowed%(64*KiB)
+				return moved, nil
+			})
+		}
+		if moved != MiB {
+			t.Errorf("it moves %d KiB at once", moved/KiB)
+		}
+	})
+}

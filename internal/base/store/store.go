@@ -22,7 +22,6 @@ import (
 	"path"
 	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +29,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/recent"
 	"sublet.example/sublet/internal/link"
 )
 
@@ -58,10 +58,10 @@ type Store struct {
 	makingID    *semaphore.Weighted
 	pace        *rate.Limiter
 	giveUpAfter time.Duration
-	trialName   string                          // See tryWriting.
-	expected    *atomic.Pointer[link.StoreSeen] // See Expect.
-	folder      string                          // Empty unless it is one.
-	indexes     *sync.Map                       // By container. See indexKept.
+	trialName   string                             // See tryWriting.
+	expected    *atomic.Pointer[link.StoreSeen]    // See Expect.
+	folder      string                             // Empty unless it is one.
+	indexes     *recent.Map[container.ID, []entry] // Of long outputs. An index never changes.
 }
 
 // An agent copies outside batch's throttle, so it moves no more than this in a second, all containers together.
@@ -71,7 +71,7 @@ const mostPerSecond = 128 << 20
 func New(b Bucket) *Store {
 	return &Store{
 		bucket: b, pace: rate.NewLimiter(mostPerSecond, maxChunk), giveUpAfter: giveUpAfter, trialName: "v1/check-" + rand.Text(),
-		expected: new(atomic.Pointer[link.StoreSeen]), makingID: semaphore.NewWeighted(1), indexes: new(sync.Map),
+		expected: new(atomic.Pointer[link.StoreSeen]), makingID: semaphore.NewWeighted(1), indexes: new(recent.Map[container.ID, []entry]),
 	}
 }
 
@@ -164,15 +164,11 @@ var (
 	ErrNotWritten = errors.New(container.NotWritten)
 )
 
-const (
-	maxChunk = 1 << 20
-	// indexKept is how long the index of a large output is remembered. It never changes, and each piece would read it again.
-	indexKept = time.Second
-)
+const maxChunk = 1 << 20
 
 func (s *Store) index(ctx context.Context, id container.ID) (parts []entry, _ error) {
-	if recent, ok := s.indexes.Load(id); ok {
-		return recent.([]entry), nil
+	if known, ok := s.indexes.Load(id); ok {
+		return known, nil
 	}
 	index, err := s.getBytes(ctx, outputName(id, indexName), 0, 0)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -185,7 +181,6 @@ func (s *Store) index(ctx context.Context, id container.ID) (parts []entry, _ er
 	}
 	if slices.ContainsFunc(parts, func(p entry) bool { return p.Size > maxChunk }) {
 		s.indexes.Store(id, parts)
-		time.AfterFunc(indexKept, func() { s.indexes.Delete(id) })
 	}
 	return parts, nil
 }

@@ -11,6 +11,9 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/gctune"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
 )
 
@@ -24,15 +27,43 @@ const (
 // nodeRefusals are the codes that another broker's answer keeps. Any other becomes unavailable.
 var nodeRefusals = []connect.Code{connect.CodeNotFound, connect.CodeResourceExhausted, connect.CodeFailedPrecondition}
 
-// askOwner passes a call on to the broker that has a node's link.
-func askOwner[Reply any](ctx context.Context, s *server, node string, call func(context.Context, *peer) (*Reply, error)) (*Reply, error) {
-	asking, done := s.whileQuorate(ctx, ledgerTimeout)
-	defer done()
-	owners, err := s.ledger.Owners(asking, []string{node})
-	if err != nil {
-		return nil, err
+// route is what the ledger says of the way to a container. Each question costs it a commit.
+type route struct {
+	container.Record
+	owner api.Broker // Zero until it is needed.
+}
+
+// routeTo answers from memory during a long transfer. A container's pool and node never change, and a call fails if the rest has.
+func (s *server) routeTo(ctx context.Context, id string) (*route, error) {
+	if known, ok := s.routes.Load(container.ID(id)); ok && maySee(ctx, known.Pool) {
+		return &known, nil
 	}
-	owner := owners[0]
+	record, err := s.container(ctx, id)
+	return &route{Record: record}, err
+}
+
+// noteRoute takes how many bytes a call has moved. It keeps the route only while much moves.
+func (s *server) noteRoute(to *route, moved int) {
+	gctune.NoteMessage(moved)
+	if moved >= link.UsualLogChunk {
+		s.routes.Store(to.ID, *to)
+	} else {
+		s.routes.Delete(to.ID)
+	}
+}
+
+// askOwner passes a call on to the broker that has a node's link.
+func askOwner[Reply any](ctx context.Context, s *server, to *route, call func(context.Context, *peer) (*Reply, error)) (*Reply, error) {
+	if to.owner.Name == "" {
+		asking, done := s.whileQuorate(ctx, ledgerTimeout)
+		defer done()
+		owners, err := s.ledger.Owners(asking, []string{to.Node})
+		if err != nil {
+			return nil, err
+		}
+		to.owner = owners[0]
+	}
+	node, owner := to.Node, to.owner
 	if owner.Name == "" || owner.Name == s.opts.Name || callerOf(ctx).local {
 		return nil, fmt.Errorf("node %s has no link at present", node)
 	}

@@ -28,7 +28,7 @@ const (
 
 type inputAPI struct{ *server }
 
-func (s inputAPI) WriteInput(ctx context.Context, r *pb.WriteInputRequest) (*pb.WriteInputResponse, error) {
+func (s inputAPI) WriteInput(ctx context.Context, r *pb.WriteInputRequest) (response *pb.WriteInputResponse, _ error) {
 	switch {
 	case r.GetOffset() < 0:
 		return nil, invalid("offset", "must not be negative")
@@ -37,10 +37,11 @@ func (s inputAPI) WriteInput(ctx context.Context, r *pb.WriteInputRequest) (*pb.
 	}
 	ctx, cancel := context.WithTimeout(ctx, logsTimeout)
 	defer cancel()
-	record, err := s.container(ctx, r.GetId())
+	record, err := s.routeTo(ctx, r.GetId())
 	if err != nil {
 		return nil, err
 	}
+	defer func() { s.noteRoute(record, int(response.GetNextOffset()-r.GetOffset())) }()
 	if record.State.Final() {
 		return &pb.WriteInputResponse{Closed: true}, nil
 	}
@@ -49,7 +50,7 @@ func (s inputAPI) WriteInput(ctx context.Context, r *pb.WriteInputRequest) (*pb.
 	a, here := view.Conn.(*agent)
 	switch {
 	case !here:
-		return askOwner(ctx, s.server, record.Node, func(ctx context.Context, p *peer) (*pb.WriteInputResponse, error) { return p.WriteInput(ctx, r) })
+		return askOwner(ctx, s.server, record, func(ctx context.Context, p *peer) (*pb.WriteInputResponse, error) { return p.WriteInput(ctx, r) })
 	case view.Level < grant.Level040: // It would never answer.
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the agent of node %s is too old to take input", record.Node))
 	}

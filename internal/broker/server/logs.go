@@ -11,7 +11,6 @@ import (
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/inflight"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/broker"
@@ -38,9 +37,7 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 		return nil, err
 	}
 	defer leave()
-	response, err := s.readOutput(ctx, output, r)
-	gctune.NoteMessage(len(response.GetData()))
-	return response, err
+	return s.readOutput(ctx, output, r)
 }
 
 const (
@@ -66,12 +63,13 @@ func (s *server) admitRead(r *pb.ReadLogsRequest) (leave func(), _ error) {
 	return func() { s.outputReads.Add(-1) }, nil
 }
 
-func (s *server) readOutput(ctx context.Context, output container.Output, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
+func (s *server) readOutput(ctx context.Context, output container.Output, r *pb.ReadLogsRequest) (response *pb.ReadLogsResponse, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, logsTimeout)
 	defer cancel()
-	record, err := s.container(ctx, r.GetId())
+	record, err := s.routeTo(ctx, r.GetId())
+	defer func() { s.noteRoute(record, len(response.GetData())) }()
 	if errors.Is(err, errNoContainer) && s.opts.Store != nil {
-		record, err = s.forgotten(ctx, container.ID(r.GetId()))
+		record.Record, err = s.forgotten(ctx, container.ID(r.GetId()))
 	}
 	switch {
 	case errors.Is(err, errNoContainer) && r.GetNode() != "":
@@ -93,7 +91,7 @@ func (s *server) readOutput(ctx context.Context, output container.Output, r *pb.
 			unstored = err
 		}
 	}
-	response, err := s.readFromNode(ctx, record, output, r)
+	response, err = s.readFromNode(ctx, record, output, r)
 	if err != nil && unstored != nil {
 		return nil, fmt.Errorf("the store failed (%w), and %s", unstored, err.Error())
 	}
@@ -111,7 +109,7 @@ func (s *server) forgotten(ctx context.Context, id container.ID) (container.Reco
 
 // readForgotten takes the node's word for the pool, since it may have changed pools. What it can't vouch for is not there.
 func (s *server) readForgotten(ctx context.Context, output container.Output, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
-	response, err := s.readFromNode(ctx, container.Record{ID: container.ID(r.GetId()), Node: r.GetNode(), State: container.Ended}, output, r)
+	response, err := s.readFromNode(ctx, &route{Record: container.Record{ID: container.ID(r.GetId()), Node: r.GetNode(), State: container.Ended}}, output, r)
 	switch {
 	case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		return nil, err
@@ -131,12 +129,12 @@ func chunkResponse(c *link.LogChunk) *pb.ReadLogsResponse {
 	}
 }
 
-func (s *server) readFromNode(ctx context.Context, record container.Record, output container.Output, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
+func (s *server) readFromNode(ctx context.Context, record *route, output container.Output, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
 	var view broker.NodeView
 	s.with(func(mono.Time) { view, _ = s.core.Node(record.Node) })
 	a, here := view.Conn.(*agent)
 	if !here {
-		return askOwner(ctx, s, record.Node, func(ctx context.Context, p *peer) (*pb.ReadLogsResponse, error) { return p.ReadLogs(ctx, r) })
+		return askOwner(ctx, s, record, func(ctx context.Context, p *peer) (*pb.ReadLogsResponse, error) { return p.ReadLogs(ctx, r) })
 	}
 	chunk, err := s.askForOutput(ctx, a, queryOf(output, r))
 	switch {

@@ -9,6 +9,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -57,4 +58,16 @@ func TestReadsThatWaitLeaveRoomForThoseThatDoNot(t *testing.T) {
 	}
 	_, err := s.admitRead(new(pb.ReadLogsRequest))
 	equal(t, "one more", connect.CodeOf(err), connect.CodeResourceExhausted)
+}
+
+func TestARouteThatIsRememberedOpensNoOtherPoolsOutput(t *testing.T) {
+	c, shared := newCluster(t, 0), must(bucket.Flags{Store: t.TempDir()}.Open())
+	b := c.addBroker(func(o *Options) { o.Store = shared })
+	const size = 2 * link.MaxLogChunk
+	must(0, shared.PutOutput(t.Context(), "long", "other", []link.LogPart{{Size: size, Data: strings.NewReader(strings.Repeat("x", size))}}))
+	own, foreign := c.as(b, pki.Scheduler, "other"), c.schedule(b)
+	first := must(own.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "long"}))
+	equal(t, "the first piece, and the size", [...]int64{first.GetNextOffset(), first.GetSize()}, [...]int64{link.MaxLogChunk, size})
+	_, err := foreign.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "long"})
+	equal(t, "another pool's read", connect.CodeOf(err), connect.CodeNotFound)
 }

@@ -25,8 +25,10 @@ import (
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/metrics"
+	"sublet.example/sublet/internal/base/recent"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
@@ -119,7 +121,8 @@ type server struct {
 	allowances  map[pki.Role]allowance
 	specBytes   *semaphore.Weighted
 	changing    chan struct{} // Holds the turn to change the policy.
-	outputReads atomic.Int32  // Under way, and not waiting for output.
+	routes      recent.Map[container.ID, route]
+	outputReads atomic.Int32 // Under way, and not waiting for output.
 
 	logChunks nodeReplies[link.LogChunk]
 	inputAcks nodeReplies[link.InputAck]

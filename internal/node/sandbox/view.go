@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/internal/node/proc"
+	"sublet.example/sublet/internal/node/scratch"
 )
 
 // A bare command sees some of the node's files. A read-only mount would still let it connect to a Unix socket there, so each of the
@@ -176,9 +177,10 @@ func (p *Plan) showNode(root string) error {
 	return nil
 }
 
-// The overlays' own layers, in scratch space. They are in a tmpfs, as no layer may lie within another.
+// The overlays' own layers, in scratch space. They are in a tmpfs, as no layer may lie within another. It covers the folder
+// of /tmp, which has been opened by then: a folder of its own would be one more to make and remove on the disk.
 const (
-	layersDir  = "layers"
+	layersDir  = scratch.TmpDir
 	emptyLayer = layersDir + "/empty"
 	etcLayer   = layersDir + "/etc"
 )

@@ -30,8 +30,9 @@ func (d *Driver) files(t *task) output.Files {
 // seal is [output.Log.Seal].
 func (d *Driver) seal(t *task, log *output.Log) (output.Defect, error) {
 	_, exited := t.status().ExitedAt()
+	byItself := t.exited()
 	return log.Seal(output.Ending{
-		Files: d.files(t), Exited: exited, Settled: t.settled(), CheckScratch: func() error { return d.checkScratch(t) },
+		Files: d.files(t), Exited: exited, Settled: t.settled(), CheckScratch: func() error { return d.disk.Check(t.ID, t.space(), byItself) },
 	})
 }
 

@@ -32,6 +32,11 @@ type Spec struct {
 	Patience time.Duration // Replaces its pool's [grant.Sharing.Patience], unless either is zero.
 	Labels   map[string]string
 
+	// NodeSelector is labels that its node must have. SpreadZones has the tasks of a job take turns over the zones that have room.
+	// It is for the scheduler to heed both.
+	NodeSelector map[string]string
+	SpreadZones  bool
+
 	Stdin []byte // Secret, like Env.
 	// StreamStdin keeps standard input open, for a client to write while the container runs. It can't go with Stdin.
 	StreamStdin bool
@@ -67,7 +72,7 @@ func (s *Spec) Basic() bool {
 
 // Level is the least level of an agent and a broker that heed all of s. Add each new field of a Spec here.
 func (s *Spec) Level() grant.Level {
-	if s.StreamStdin || s.CheckpointAfter != "" || s.PodUID != "" || s.Patience != 0 {
+	if s.StreamStdin || s.CheckpointAfter != "" || s.PodUID != "" || s.Patience != 0 || len(s.NodeSelector) > 0 || s.SpreadZones {
 		return grant.Level040
 	}
 	return grant.Level030

@@ -47,9 +47,10 @@ type Outlook struct {
 
 // Grant is what a batch scheduler may use on one node.
 type Grant struct {
-	Node string
-	Pool string
-	Arch Arch
+	Node   string
+	Pool   string
+	Arch   Arch
+	Labels Labels // The node's. A broker of 0.3.0 gives none.
 	// TakesPods says that the node admits pods for its kubelet to run, and OnlyPods that it admits nothing else.
 	TakesPods, OnlyPods bool
 	// Level is the lower of the agent's and its broker's. It holds for every version of one epoch.

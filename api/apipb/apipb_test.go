@@ -162,7 +162,7 @@ func randomSpec(rng *rand.Rand) *container.Spec {
 		func() { s.Stdin, s.StreamStdin = []byte("in"+word()), false }, func() { s.SplitStderr = true }, func() { s.Outputs = []string{"f" + word()} },
 		func() { s.Checkpoint, s.CheckpointKey = word(), word() }, func() { s.Team = word() }, func() { s.HugePages = true },
 		func() { s.Stdin, s.StreamStdin = nil, true }, func() { s.CheckpointAfter = container.ID(word()) },
-		func() { s.Patience = time.Hour },
+		func() { s.Patience = time.Hour }, func() { s.NodeSelector = map[string]string{"disk": word()} }, func() { s.SpreadZones = true },
 	}
 	for range rng.IntN(4) {
 		changes[rng.IntN(len(changes))]()
@@ -174,7 +174,7 @@ func randomSpec(rng *rand.Rand) *container.Spec {
 }
 
 func TestTemplatesNeverChangeASpec(t *testing.T) {
-	if n := reflect.TypeFor[container.Spec]().NumField(); n != 24 {
+	if n := reflect.TypeFor[container.Spec]().NumField(); n != 26 {
 		t.Fatalf("Spec has %d fields: teach SpecTo, SpecFrom, overlay, difference and randomSpec the new one", n)
 	}
 	rng := rand.New(rand.NewPCG(1, 2))

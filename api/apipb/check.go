@@ -105,7 +105,7 @@ func CheckSpec(s *container.Spec) error {
 	}
 	return first(checkText("image", s.Image), checkText("dir", s.Dir), checkText("user", s.User),
 		checkList("command", s.Command), checkList("args", s.Args), checkEnv(s.Env), checkFiles(s.Files),
-		CheckLabels("labels", s.Labels), checkOutputs(s.Outputs), checkCheckpoint(s), checkPod(s))
+		CheckLabels("labels", s.Labels), CheckLabels("node_selector", s.NodeSelector), checkOutputs(s.Outputs), checkCheckpoint(s), checkPod(s))
 }
 
 func checkOutputs(outputs []string) error {
@@ -179,6 +179,7 @@ func specSize(s *container.Spec) (largest string, size int) {
 	add("args", list(s.Args))
 	add("env", pairs(s.Env))
 	add("labels", pairs(s.Labels))
+	add("node_selector", pairs(s.NodeSelector))
 	add("files", files)
 	add("stdin", len(s.Stdin))
 	add("outputs", list(s.Outputs))

@@ -41,7 +41,7 @@ func GrantTo(g grant.Grant) *pb.Grant {
 		Node: g.Node, Pool: g.Pool, Arch: pb.Arch(g.Arch), Level: uint32(g.Level), HeedsV03: true, Version: VersionToken(g.Version),
 		Target: ResourcesTo(g.Target), Amount: ResourcesTo(g.Amount), Allocated: ResourcesTo(g.Allocated),
 		HoldMs: uint32(g.Lease.Hold.Milliseconds()), ExpiryMs: uint32(g.Lease.Expiry.Milliseconds()),
-		Outlook: OutlookTo(g.Outlook), Cursor: CursorToken(g.Cursor), TakesPods: g.TakesPods, OnlyPods: g.OnlyPods,
+		Outlook: OutlookTo(g.Outlook), Cursor: CursorToken(g.Cursor), TakesPods: g.TakesPods, OnlyPods: g.OnlyPods, Labels: string(g.Labels),
 	}
 }
 
@@ -55,7 +55,7 @@ func GrantFrom(m *pb.Grant) (grant.Grant, error) {
 		Lease: grant.Lease{
 			Hold: time.Duration(m.GetHoldMs()) * time.Millisecond, Expiry: time.Duration(m.GetExpiryMs()) * time.Millisecond,
 		},
-		Outlook: OutlookFrom(m.GetOutlook()), Cursor: cursor, TakesPods: m.GetTakesPods(), OnlyPods: m.GetOnlyPods(),
+		Outlook: OutlookFrom(m.GetOutlook()), Cursor: cursor, TakesPods: m.GetTakesPods(), OnlyPods: m.GetOnlyPods(), Labels: grant.Labels(m.GetLabels()),
 	}, first(badVersion, badCursor)
 }
 

@@ -17,7 +17,8 @@ const mostTried = 64
 type Needs struct {
 	SmallPages grant.Bytes // See [container.End.SmallPages].
 	Arch       grant.Arch
-	Level      grant.Level // See [container.Spec.Level].
+	Level      grant.Level  // See [container.Spec.Level].
+	Labels     grant.Labels // See [container.Spec.NodeSelector].
 }
 
 // SmallPages returns the most that one container can hold there. A node of an older release does not say, and is taken to hold anything.
@@ -25,7 +26,8 @@ func (n *Node) SmallPages() grant.Bytes { return cmp.Or(n.Grant.Outlook.SmallPag
 
 // Meets reports whether the node suits a container, whatever room it has.
 func (n *Node) Meets(needs Needs) bool {
-	return needs.SmallPages <= n.SmallPages() && cmp.Or(needs.Arch, n.Grant.Arch) == n.Grant.Arch && needs.Level <= n.Grant.Level
+	return needs.SmallPages <= n.SmallPages() && cmp.Or(needs.Arch, n.Grant.Arch) == n.Grant.Arch && needs.Level <= n.Grant.Level &&
+		(needs.Labels == "" || n.Grant.Labels.Include(needs.Labels))
 }
 
 // Finder finds a node for a container whose needs the scheduler's own choice does not meet. It looks over the nodes at most once

@@ -43,18 +43,20 @@ type runCmd struct {
 
 // specFlags say what a task runs.
 type specFlags struct {
-	CPU      string            `default:"1" help:"Cores to request, such as 2, 0.5 or 500m. It is no limit: 0.6 for each busy thread fills a node best."`
-	Memory   string            `default:"256Mi" help:"Memory to request. The command is killed if it uses more."`
-	Image    string            `help:"Run in this image, in place of directly on the node."`
-	Login    string            `secret:"" placeholder:"USER:PASSWORD" help:"For the image's registry. Other users can see a flag, so prefer the variable."`
-	Env      map[string]string `short:"e" mapsep:"none" secret:"" env:"-" placeholder:"KEY=VALUE" help:"Set an environment variable."`
-	Label    map[string]string `mapsep:"none" env:"-" placeholder:"KEY=VALUE" help:"Set a label. Tasks of one 'kind' run for a similar time."`
-	Workdir  string            `placeholder:"DIR" help:"The working directory."`
-	User     string            `help:"Run as this name, uid or uid:gid."`
-	Priority int32             `help:"Higher starts sooner and is reclaimed later."`
-	Notice   time.Duration     `help:"The time from SIGTERM to SIGKILL, when there is time."`
-	Deadline time.Duration     `help:"Kill it after running for this long."`
-	Patience time.Duration     `help:"Move it after waiting out a surge for this long, 2m to 24h (default: the pool's)."`
+	CPU          string            `default:"1" help:"Cores to request, such as 2, 0.5 or 500m. It is no limit: 0.6 for each busy thread fills a node best."`
+	Memory       string            `default:"256Mi" help:"Memory to request. The command is killed if it uses more."`
+	Image        string            `help:"Run in this image, in place of directly on the node."`
+	Login        string            `secret:"" placeholder:"USER:PASSWORD" help:"For the image's registry. Other users can see a flag, so prefer the variable."`
+	Env          map[string]string `short:"e" mapsep:"none" secret:"" env:"-" placeholder:"KEY=VALUE" help:"Set an environment variable."`
+	NodeSelector map[string]string `mapsep:"none" env:"-" placeholder:"KEY=VALUE" help:"Run only on a node that has this label."`
+	SpreadZones  bool              `env:"-" help:"Have tasks take turns over the zones that have room."`
+	Label        map[string]string `mapsep:"none" env:"-" placeholder:"KEY=VALUE" help:"Set a label. Tasks of one 'kind' run for a similar time."`
+	Workdir      string            `placeholder:"DIR" help:"The working directory."`
+	User         string            `help:"Run as this name, uid or uid:gid."`
+	Priority     int32             `help:"Higher starts sooner and is reclaimed later."`
+	Notice       time.Duration     `help:"The time from SIGTERM to SIGKILL, when there is time."`
+	Deadline     time.Duration     `help:"Kill it after running for this long."`
+	Patience     time.Duration     `help:"Move it after waiting out a surge for this long, 2m to 24h (default: the pool's)."`
 
 	Command []string `arg:"" optional:"" help:"The command and its arguments, after --."`
 }
@@ -81,7 +83,7 @@ func (c *specFlags) spec() (*container.Spec, error) {
 	spec := &container.Spec{
 		Image: c.Image, Command: c.Command, Env: c.Env, Labels: c.Label, Dir: c.Workdir, User: c.User,
 		Request:  grant.Resources{CPU: cpu, Memory: memory},
-		Priority: c.Priority, Notice: c.Notice, Deadline: c.Deadline, Patience: c.Patience,
+		Priority: c.Priority, Notice: c.Notice, Deadline: c.Deadline, Patience: c.Patience, NodeSelector: c.NodeSelector, SpreadZones: c.SpreadZones,
 	}
 	if c.Login != "" && c.Image != "" {
 		user, password, ok := strings.Cut(c.Login, ":")

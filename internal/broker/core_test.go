@@ -235,7 +235,7 @@ func TestDigestCoversEveryFieldAndIsStable(t *testing.T) {
 	equal(t, "the stored digest", d.of(&full), 10211005827385525369)
 	full.Stdin, full.SplitStderr, full.Outputs, full.Checkpoint, full.CheckpointKey = []byte("x"), true, []string{"x"}, "x", "x"
 	full.Team, full.StreamStdin, full.CheckpointAfter, full.PodUID = "x", true, "x", "x"
-	full.Patience = time.Hour
+	full.Patience, full.NodeSelector, full.SpreadZones = time.Hour, map[string]string{"disk": "ssd"}, true
 	seen := map[ledger.Digest]string{d.of(&container.Spec{}): "nothing"}
 	for i := range reflect.TypeOf(full).NumField() {
 		var one container.Spec

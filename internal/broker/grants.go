@@ -156,7 +156,7 @@ func (l *Link) open(now mono.Time) bool {
 
 func (c *Core) grantOf(l *Link) grant.Grant {
 	g := grant.Grant{
-		Node: l.hello.Node, Pool: l.pool.name, Arch: grant.ArchOf(l.hello.Labels), Level: l.hello.Level, Version: l.terms.Version,
+		Node: l.hello.Node, Pool: l.pool.name, Arch: grant.ArchOf(l.hello.Labels), Level: l.hello.Level, Labels: l.labels, Version: l.terms.Version,
 		Target: l.terms.Target, Amount: l.amount, Allocated: l.allocated,
 		Lease: l.pool.rules.Lease, Outlook: l.shown,
 		Cursor: grant.Cursor{Cluster: c.cluster, Seq: l.endsAt},

@@ -78,6 +78,7 @@ type Link struct {
 
 	marks  [2]uint32 // By urgency: the watchers that have it queued.
 	hello  link.Hello
+	labels grant.Labels // The hello's.
 	rule   policy.NodeRule
 	slide  policy.Slide
 	square *ledger.Square
@@ -89,7 +90,7 @@ type Link struct {
 
 // Hello starts a link. If the broker can't take it, conn is told why, and the link is closed from the start.
 func (c *Core) Hello(now mono.Time, conn Conn, h link.Hello) *Link {
-	l := &Link{conn: conn, hello: h, phase: closed}
+	l := &Link{conn: conn, hello: h, labels: grant.LabelsOf(h.Labels), phase: closed}
 	if c.lineage.overhear(h.Cluster, h.Seen, h.WelcomedAt) {
 		c.ticks.hurry()
 	}

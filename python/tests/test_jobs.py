@@ -127,6 +127,7 @@ class Jobs(Case):
             ("memory", {"memory": "512m"}),
             ("deadline", {"deadline": "1h"}),
             ("patience", {"patience": 5}),
+            ("node_selector", {"node_selector": {"": "ssd"}, "spread_zones": True}),
             ("outputs", {"outputs": "out.txt"}),
             ("env", {"env": {"A": None}}),
             ("files", {"files": ["in.txt"]}),

@@ -21,23 +21,31 @@ const lookAgain = 5 * time.Second
 // Its need of small pages changes with the fleet and with time, so that is checked only at its start: see nodeFor.
 func (t *task) constraint() placement.Constraint {
 	constraint := placement.Constraint{Needs: session.Needs{Level: t.level}}
+	if t.tries != nil {
+		constraint.Labels = t.selector
+	}
 	if r := t.refusedBy(); r != nil {
 		constraint.Refusers = &r.Refusers
 	}
 	return constraint
 }
 
-// divertIfTooOld puts a task back in line if its node would ignore a part of its spec, which is held. Placement knows no specs,
-// so this is how a task learns that it needs an upgraded node. From then on it holds up no task that can run on the others.
-func (c *Core) divertIfTooOld(t *task, node *session.Node) bool {
-	if node.Grant.Level >= grant.CurrentLevel {
+// divertIfUnsuited puts a task back in line if its node lacks a label that its spec selects, or would ignore a part of that. The spec is held.
+// Placement knows no specs, so this is how a task learns what it needs. From then on it holds up no task that can run on the other nodes.
+func (c *Core) divertIfUnsuited(t *task, node *session.Node) bool {
+	if node.Grant.Level >= grant.CurrentLevel && len(c.specOf(t).NodeSelector) == 0 {
 		return false
 	}
-	level := c.specToRun(t).Level()
-	if level <= node.Grant.Level {
+	spec := c.specToRun(t)
+	needs := session.Needs{Level: spec.Level(), Labels: grant.LabelsOf(spec.NodeSelector)}
+	if node.Meets(needs) {
 		return false
 	}
-	t.level = level
+	t.level = needs.Level
+	if needs.Labels != "" {
+		t.try()
+		t.selector = needs.Labels
+	}
 	c.dropSpec(t) // A whole job may pass through here.
 	c.enqueue(t, c.placer.Divert)
 	return true
@@ -79,10 +87,13 @@ func (c *Core) fitsNowhere(now mono.Time, t *task) bool {
 // nil, and the task backs off.
 func (c *Core) nodeFor(now mono.Time, t *task, spec *container.Spec, chosen *session.Node) *session.Node {
 	node, whole := chosen, t.constraint()
-	whole.SmallPages, whole.Level = c.need(now, t), spec.Level()
+	whole.SmallPages, whole.Level, whole.Labels = c.need(now, t), spec.Level(), grant.LabelsOf(spec.NodeSelector)
 	if !chosen.Meets(whole.Needs) {
 		c.Changed(now, chosen)
 		node = whole.Find(now, &c.finder, c.session.Nodes(), t.shape.Request, c.room)
+	}
+	if node != nil && spec.SpreadZones {
+		node = c.nodeInTurn(now, t, spec.NodeSelector, whole, node)
 	}
 	if node != nil {
 		t.unheldAt = 0

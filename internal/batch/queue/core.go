@@ -61,6 +61,7 @@ type Core struct {
 	inPhase    [phases]int      // That of gone means nothing.
 	backoffs   backoffs
 	finder     session.Finder
+	zones      zoneLists
 	programs   map[program]*programPages
 	// refusedTasks has a task for each set of refusers, by when to look at that next.
 	refusedTasks backoffs
@@ -255,7 +256,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 			c.Changed(now, node)
 		case c.specOf(t) == nil:
 			c.pick(t, index)
-		case c.divertIfTooOld(t, node):
+		case c.divertIfUnsuited(t, node):
 			c.Changed(now, node)
 		default:
 			c.start(now, t, node)

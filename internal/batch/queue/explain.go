@@ -63,7 +63,11 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 	request, used, quota := t.shape.Request, c.placer.Used(t.shape.Team), c.byName.Terms(t.job.teamName()).Quota
 	var lent, most grant.Resources
 	var large, lagging, older, refusing int
+	selector := t.constraint().Labels
 	for _, n := range c.session.Nodes() {
+		if !n.Grant.Labels.Include(selector) {
+			continue
+		}
 		if n.Grant.Level < t.level {
 			older += oneIf(request.Fits(n.Grant.Target))
 			continue
@@ -84,6 +88,8 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 	case large == 0 && refusing > 0:
 		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, fmt.Sprintf(
 			"the nodes that lend enough for it (%d) do not allow its image or user. It fails once no other has lent enough for %.0f minutes", refusing, retry.OtherNodesPatience.Minutes())
+	case large == 0 && selector != "":
+		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, fmt.Sprintf("no node with the labels %v lends the %v that it requests", selector, request)
 	case lent.CPU == 0 || lent.Memory == 0:
 		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, "no node of the pool lends both CPU and memory now"
 	case large == 0:

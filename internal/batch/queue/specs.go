@@ -189,7 +189,7 @@ func (c *Core) startPicks(now mono.Time) {
 		node := c.session.Nodes()[p.node]
 		switch {
 		case p.phase != loading: // It was cancelled, or an earlier container's end has come.
-		case c.divertIfTooOld(p.task, node):
+		case c.divertIfUnsuited(p.task, node):
 		case !c.paused && p.mayStart() && c.session.Window() > 0 && p.shape.Request.Fits(node.Free()) && c.session.Admits(p.shape.Request):
 			c.start(now, p.task, node)
 			continue

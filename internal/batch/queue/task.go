@@ -120,14 +120,15 @@ type task struct {
 // tries is a task's Attempts, and what only this Core knows of them.
 type tries struct {
 	Attempts
-	startedAt    mono.Time   // Zero unless this Core saw the present container start.
-	nodeIndex    int         // Of the present container, if startedAt is set.
-	smallPages   grant.Bytes // The most that a node has said that it needs of those.
-	unheldAt     mono.Time   // Since when no node with room could hold them.
-	requests     uint32      // Made by this Core.
-	refusers     *refusers   // The nodes that don't allow its image or user, unless its job has them.
-	startUnsaved bool        // See starts.
-	started      bool        // Some container of it was acknowledged.
+	startedAt    mono.Time    // Zero unless this Core saw the present container start.
+	nodeIndex    int          // Of the present container, if startedAt is set.
+	smallPages   grant.Bytes  // The most that a node has said that it needs of those.
+	unheldAt     mono.Time    // Since when no node with room could hold them.
+	selector     grant.Labels // Its spec's. It is learned when another node is first offered.
+	requests     uint32       // Made by this Core.
+	refusers     *refusers    // The nodes that don't allow its image or user, unless its job has them.
+	startUnsaved bool         // See starts.
+	started      bool         // Some container of it was acknowledged.
 }
 
 // wholeSize is that of its spec, with the part that its job holds.

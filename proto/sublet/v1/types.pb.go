@@ -489,7 +489,9 @@ type Grant struct {
 	// The node admits specs with a pod_uid.
 	TakesPods bool `protobuf:"varint,30,opt,name=takes_pods,json=takesPods,proto3" json:"takes_pods,omitempty"`
 	// The node admits no other spec.
-	OnlyPods      bool `protobuf:"varint,31,opt,name=only_pods,json=onlyPods,proto3" json:"only_pods,omitempty"`
+	OnlyPods bool `protobuf:"varint,31,opt,name=only_pods,json=onlyPods,proto3" json:"only_pods,omitempty"`
+	// The node's labels as a URL's query, with sorted keys: "disk=ssd&rack=7". A broker of 0.3.0 gives none.
+	Labels        string `protobuf:"bytes,40,opt,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +629,13 @@ func (x *Grant) GetOnlyPods() bool {
 		return x.OnlyPods
 	}
 	return false
+}
+
+func (x *Grant) GetLabels() string {
+	if x != nil {
+		return x.Labels
+	}
+	return ""
 }
 
 // How much of a node's offer should stay lendable throughout three spans from now. It promises nothing.
@@ -857,7 +866,11 @@ type Spec struct {
 	PodUid string `protobuf:"bytes,30,opt,name=pod_uid,json=podUid,proto3" json:"pod_uid,omitempty"`
 	// How long it may wait out a surge with under a third of its CPU request, before it is killed to run elsewhere: 2 minutes to
 	// 24 hours. Unset means its pool's. In a pool that does not overcommit, no container waits.
-	Patience      *durationpb.Duration `protobuf:"bytes,35,opt,name=patience,proto3" json:"patience,omitempty"`
+	Patience *durationpb.Duration `protobuf:"bytes,35,opt,name=patience,proto3" json:"patience,omitempty"`
+	// Labels that its node must have. This and the next are for the scheduler to heed: brokers do not check them.
+	NodeSelector map[string]string `protobuf:"bytes,40,rep,name=node_selector,json=nodeSelector,proto3" json:"node_selector,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Has the tasks of a job take turns over the zones. One whose zone has no room runs in another.
+	SpreadZones   bool `protobuf:"varint,41,opt,name=spread_zones,json=spreadZones,proto3" json:"spread_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1071,20 @@ func (x *Spec) GetPatience() *durationpb.Duration {
 		return x.Patience
 	}
 	return nil
+}
+
+func (x *Spec) GetNodeSelector() map[string]string {
+	if x != nil {
+		return x.NodeSelector
+	}
+	return nil
+}
+
+func (x *Spec) GetSpreadZones() bool {
+	if x != nil {
+		return x.SpreadZones
+	}
+	return false
 }
 
 // A file, or an empty folder, that a container starts with.
@@ -1565,7 +1592,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\tResources\x12\x1d\n" +
 	"\n" +
 	"cpu_millis\x18\x01 \x01(\x03R\tcpuMillis\x12!\n" +
-	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\"\xe9\x03\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\"\x81\x04\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x18\n" +
@@ -1583,7 +1610,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x05level\x18\r \x01(\rR\x05level\x12\x1d\n" +
 	"\n" +
 	"takes_pods\x18\x1e \x01(\bR\ttakesPods\x12\x1b\n" +
-	"\tonly_pods\x18\x1f \x01(\bR\bonlyPods\"\xc0\x02\n" +
+	"\tonly_pods\x18\x1f \x01(\bR\bonlyPods\x12\x16\n" +
+	"\x06labels\x18( \x01(\tR\x06labels\"\xc0\x02\n" +
 	"\aOutlook\x12,\n" +
 	"\x06minute\x18\x01 \x01(\v2\x14.sublet.v1.ResourcesR\x06minute\x125\n" +
 	"\vten_minutes\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\n" +
@@ -1599,7 +1627,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12*\n" +
 	"\x05quota\x18\x04 \x01(\v2\x14.sublet.v1.ResourcesR\x05quota\x12&\n" +
 	"\fmax_priority\x18\x05 \x01(\x05H\x00R\vmaxPriority\x88\x01\x01B\x0f\n" +
-	"\r_max_priority\"\xc8\a\n" +
+	"\r_max_priority\"\xf4\b\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x12\n" +
@@ -1628,11 +1656,16 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"huge_pages\x18\x19 \x01(\bR\thugePages\x12\x17\n" +
 	"\apod_uid\x18\x1e \x01(\tR\x06podUid\x125\n" +
-	"\bpatience\x18# \x01(\v2\x19.google.protobuf.DurationR\bpatience\x1a6\n" +
+	"\bpatience\x18# \x01(\v2\x19.google.protobuf.DurationR\bpatience\x12F\n" +
+	"\rnode_selector\x18( \x03(\v2!.sublet.v1.Spec.NodeSelectorEntryR\fnodeSelector\x12!\n" +
+	"\fspread_zones\x18) \x01(\bR\vspreadZones\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
+	"\x11NodeSelectorEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"}\n" +
 	"\x04File\x12\x12\n" +
@@ -1742,7 +1775,7 @@ func file_sublet_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_sublet_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_sublet_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_sublet_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_sublet_v1_types_proto_goTypes = []any{
 	(Arch)(0),                     // 0: sublet.v1.Arch
 	(State)(0),                    // 1: sublet.v1.State
@@ -1762,8 +1795,9 @@ var file_sublet_v1_types_proto_goTypes = []any{
 	(*Broker)(nil),                // 15: sublet.v1.Broker
 	nil,                           // 16: sublet.v1.Spec.EnvEntry
 	nil,                           // 17: sublet.v1.Spec.LabelsEntry
-	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	nil,                           // 18: sublet.v1.Spec.NodeSelectorEntry
+	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 20: google.protobuf.Timestamp
 }
 var file_sublet_v1_types_proto_depIdxs = []int32{
 	5,  // 0: sublet.v1.Grant.target:type_name -> sublet.v1.Resources
@@ -1779,23 +1813,24 @@ var file_sublet_v1_types_proto_depIdxs = []int32{
 	10, // 10: sublet.v1.Spec.files:type_name -> sublet.v1.File
 	11, // 11: sublet.v1.Spec.login:type_name -> sublet.v1.Login
 	5,  // 12: sublet.v1.Spec.request:type_name -> sublet.v1.Resources
-	18, // 13: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
-	18, // 14: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
+	19, // 13: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
+	19, // 14: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
 	17, // 15: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
-	18, // 16: sublet.v1.Spec.patience:type_name -> google.protobuf.Duration
-	5,  // 17: sublet.v1.Container.request:type_name -> sublet.v1.Resources
-	1,  // 18: sublet.v1.Container.state:type_name -> sublet.v1.State
-	13, // 19: sublet.v1.Container.end:type_name -> sublet.v1.End
-	4,  // 20: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
-	19, // 21: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
-	3,  // 22: sublet.v1.End.reason:type_name -> sublet.v1.Reason
-	14, // 23: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
-	2,  // 24: sublet.v1.End.cause:type_name -> sublet.v1.Cause
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	19, // 16: sublet.v1.Spec.patience:type_name -> google.protobuf.Duration
+	18, // 17: sublet.v1.Spec.node_selector:type_name -> sublet.v1.Spec.NodeSelectorEntry
+	5,  // 18: sublet.v1.Container.request:type_name -> sublet.v1.Resources
+	1,  // 19: sublet.v1.Container.state:type_name -> sublet.v1.State
+	13, // 20: sublet.v1.Container.end:type_name -> sublet.v1.End
+	4,  // 21: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
+	20, // 22: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
+	3,  // 23: sublet.v1.End.reason:type_name -> sublet.v1.Reason
+	14, // 24: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
+	2,  // 25: sublet.v1.End.cause:type_name -> sublet.v1.Cause
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_types_proto_init() }
@@ -1810,7 +1845,7 @@ func file_sublet_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_types_proto_rawDesc), len(file_sublet_v1_types_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,13 @@ In the simulator at 0.8 it was paused once, for about 1 s. A real task must touc
 
 Both costs are measured. The lag is fitted to these three, all under the memory rule of 0.3.0, so a new rule must be checked against a kernel again. Rework is still a third of the kernel's.
 
+## Heaps that start huge
+
+Once nodes had real heaps start in huge pages, the simulator let its cheapest class do so too, at 93%. That is a kinder machine, and `born_huge: false` gives the other. The class at 12% stays costly, although Node.js no longer is.
+The task of a real run asks for the same share when it finds the node's variable, as glibc does.
+
+With the rebuilt memory rule, `real-node` cut to one node of 7 cores harvested 0.155 with a rework of 0.62 on a kernel, and 0.163 with 0.62 simulated, for the same seed. Nothing was fitted again for that.
+
 ## The rule of 0.3.0 on each machine
 
 `sublet replay`, seed 1, on 200 nodes for `rush`, 6 for `day`, and about 20 for the others. Each cell is the share of the ceiling, rework, and the share of starts that were killed. No promise broke.

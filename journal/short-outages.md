@@ -1,0 +1,30 @@
+# An outage of ten seconds
+
+## The problem
+
+With every broker and the scheduler killed for 10 s, three times, 400 simulated nodes lost 23,561 containers to their leases, of about 12,000 running. The servers were real, on three cores.
+
+## The budget
+
+A hold is 15 s. The last renewal is up to 1.5 s old when the outage begins, and a full node starts to kill up to 1.8 s before the hold ends. That leaves **about 1.7 s** to start the servers, elect a leader, relink and renew.
+
+## What was found
+
+Most kills came in the half second *after* each node had relinked. A new link's target is zero until the broker has heard the scheduler. A grant's amount follows its target down while the hold lasts, so the node
+had to kill everything before the fade began, and the renewal came a moment later. Agents also waited up to 3 s between dials.
+
+| | Killed by three restarts | By three cuts |
+| --- | --- | --- |
+| Before | 23,561 | 1,612 |
+| A new link gets no version until the scheduler is heard; dials within 1 s for the length of a lease; the best member stands at once | 5,741 | 668 |
+
+The second row also has a new memory rule. The first change alone took a replay of six nodes from all killed to under a quarter. In the three restarts the first node was welcomed after 1.0, 2.0 and 3.75 s,
+and the first of those killed nothing. **So the goal is met only where the servers are back within the budget.** The time grew with each restart, perhaps with the log to be replayed.
+
+## Not taken
+
+A hold of 20 s would give 6.7 s. It would also let batch outlive a dead agent by 20 s in place of 15, which narrows the third promise. A pool can set that for itself, with `lease.hold`.
+
+## After an hour
+
+In a replay of 60 nodes, the first minute after an outage of an hour harvests 0.87, and the next two 0.92. That has no handshakes, store or registry in it.

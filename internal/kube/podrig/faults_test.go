@@ -23,32 +23,43 @@ type fault struct {
 	goneBy      time.Duration // When promise 3 says that all work is gone. Zero if it need not be.
 }
 
-func faults(r *Rig) []fault {
-	const brief = 5 * time.Second
-	long := grant.DefaultLease.Expiry + 25*time.Second
-	signal := func(signal, unit string) func() {
-		return func() { r.Guest("systemctl kill --kill-whom=main --signal=" + signal + " " + unit) }
-	}
-	set := func(gate *netfault.Gate, cut bool) func() {
-		return func() { gate.Set(netfault.Conditions{Deaf: cut, Mute: cut}) }
-	}
-	var all []fault
-	for _, unit := range []string{"sublet-agent", "sublet-keeper", "sublet-nri", "kubelet", "containerd"} { // systemd starts each again.
-		all = append(all, fault{name: "a kill of " + unit, begin: signal("KILL", unit), mend: func() {}})
-	}
-	return append(all,
-		fault{"a reload of systemd", func() { r.Guest("systemctl daemon-reload") }, func() {}, 0, 0},
-		fault{"a pause of the plugin", signal("STOP", "sublet-nri"), signal("CONT", "sublet-nri"), 4 * brief, 0},
-		fault{"a pause of the kubelet", signal("STOP", "kubelet"), signal("CONT", "kubelet"), 4 * brief, 0},
-		fault{"a brief pause of the agent", signal("STOP", "sublet-agent"), signal("CONT", "sublet-agent"), brief, 0},
-		fault{"a long pause of the agent", signal("STOP", "sublet-agent"), signal("CONT", "sublet-agent"), long, grant.DefaultLease.Hold},
-		fault{"a cut from the brokers", set(r.ToBrokers, true), set(r.ToBrokers, false), long, grant.DefaultLease.Expiry},
-		fault{"a cut from the API server", set(r.ToAPIServer, true), set(r.ToAPIServer, false), 4 * brief, 0},
-		fault{"a kill of the API server", r.KillServer, r.StartServer, brief, 0},
-		fault{"a pause of the adapter", func() { r.Adapter.Signal(syscall.SIGSTOP) }, func() { r.Adapter.Signal(syscall.SIGCONT) }, long, 38 * time.Second},
-		fault{"a kill of the adapter", func() { r.Adapter.Kill() }, r.StartAdapter, 0, 0},
-		fault{"a power cut", r.PowerCut, func() {}, 0, 0},
-	)
+// How long faults last. The last outlasts any lease, and the time after which a node is taken for lost.
+const brief, longer, longest = 5 * time.Second, 20 * time.Second, 55 * time.Second
+
+func (r *Rig) signal(signal, unit string) func() {
+	return func() { r.Guest("systemctl kill --kill-whom=main --signal=" + signal + " " + unit) }
+}
+
+func (r *Rig) kill(unit string) fault { // systemd starts it again.
+	return fault{name: "a kill of " + unit, begin: r.signal("KILL", unit), mend: func() {}}
+}
+
+func (r *Rig) pause(unit string, lasts, goneBy time.Duration) fault {
+	return fault{fmt.Sprintf("a pause of %s for %v", unit, lasts), r.signal("STOP", unit), r.signal("CONT", unit), lasts, goneBy}
+}
+
+func cut(from string, gate *netfault.Gate, lasts, goneBy time.Duration) fault {
+	set := func(cut bool) func() { return func() { gate.Set(netfault.Conditions{Deaf: cut, Mute: cut}) } }
+	return fault{"a cut from " + from, set(true), set(false), lasts, goneBy}
+}
+
+func TestFaultsOfTheNode(t *testing.T) {
+	r := Start(t, Options{Packaged: true, Driver: *driver})
+	suffer(r, r.kill("sublet-agent"), r.kill("sublet-keeper"), r.kill("sublet-nri"), r.kill("kubelet"), r.kill("containerd"),
+		fault{name: "a reload of systemd", begin: func() { r.Guest("systemctl daemon-reload") }, mend: func() {}},
+		r.pause("sublet-nri", longer, 0), r.pause("kubelet", longer, 0),
+		r.pause("sublet-agent", brief, 0), r.pause("sublet-agent", longest, grant.DefaultLease.Hold))
+}
+
+func TestFaultsAroundTheNode(t *testing.T) {
+	const withNoScheduler = 38 * time.Second
+	r := Start(t, Options{Packaged: true, Driver: *driver})
+	adapter := func(signal syscall.Signal) func() { return func() { r.Adapter.Signal(signal) } }
+	suffer(r, fault{name: "a power cut", begin: r.PowerCut, mend: func() {}},
+		cut("the brokers", r.ToBrokers, longest, grant.DefaultLease.Expiry), cut("the API server", r.ToAPIServer, longer, 0),
+		fault{name: "a kill of the API server", begin: r.KillServer, mend: r.StartServer, lasts: brief},
+		fault{"a pause of the adapter", adapter(syscall.SIGSTOP), adapter(syscall.SIGCONT), longest, withNoScheduler},
+		fault{name: "a kill of the adapter", begin: func() { r.Adapter.Kill() }, mend: r.StartAdapter})
 }
 
 // stream keeps some Jobs of one short pod each under way. One Job of many pods would back off for minutes after a few kills.
@@ -78,13 +89,12 @@ func (s *stream) awaitProgress() {
 	})
 }
 
-// TestFaults goes by what the pods themselves say. Each Job must complete and count no failure, no pod may start twice or run beside
+// suffer runs Jobs through some faults, and goes by what the pods themselves say. Each Job must complete and count no failure, no pod may start twice or run beside
 // its replacement, and none may outlive its node's lease.
-func TestFaults(t *testing.T) {
-	r := Start(t, Options{Packaged: true, Driver: *driver})
-	s := &stream{witness: newWitness(r)}
+func suffer(r *Rig, faults ...fault) {
+	t, s := r.t, &stream{witness: newWitness(r)}
 	s.awaitProgress()
-	for i, f := range faults(r) {
+	for i, f := range faults {
 		stayer := "stays" + strconv.Itoa(i)
 		if f.goneBy > 0 {
 			r.Apply(fmt.Sprintf("{apiVersion: v1, kind: Pod, metadata: {name: %s}, spec: {containers: [%s]}}", stayer,

@@ -66,7 +66,7 @@ func (r *Rig) boot() {
 	r.host("mke2fs", "-q", "-t", "ext4", "-E", "assume_storage_prezeroed=1", "-d", r.root, disk, "32G")
 	r.must(os.RemoveAll(r.root))
 	// .ci/kernel says why the CPU is a plain one, and .ci/systemd why the clock is called reliable.
-	r.qemu = kubetest.Start(r.t, "qemu-system-x86_64", "-accel", "tcg,thread=multi", "-cpu", "qemu64", "-smp", "4",
+	r.qemu = kubetest.Start(r.t, "qemu-system-x86_64", "-accel", "tcg,thread=multi", "-cpu", "qemu64", "-smp", strconv.Itoa(r.CPUs),
 		"-m", strconv.Itoa(int(r.Memory/grant.MiB)), "-mem-prealloc", "-nodefaults", "-display", "none", "-serial", "stdio",
 		"-nic", "tap,ifname="+tap+",script=no,downscript=no,model=virtio-net-pci", "-kernel", os.Getenv(kernelVariable),
 		"-drive", "file="+disk+",format=raw,if=none,id=disk,cache=unsafe", "-device", "nvme,drive=disk,serial=1",

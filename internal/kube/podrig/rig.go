@@ -34,6 +34,8 @@ const Patience = 8 * time.Minute
 type Options struct {
 	Driver string      // The kubelet's cgroup driver: systemd, or cgroupfs.
 	Memory grant.Bytes // The guest's. Zero means 4 GiB.
+	// CPUs is the guest's. Zero means 8. The kubelet and containerd get four, so the node has some to lend however slow the emulator is.
+	CPUs int
 	// Packaged runs the agent, the keeper and the plugin from the package's systemd units, and not from the chart's DaemonSet.
 	Packaged bool
 	// Bare leaves Sublet out, for a test that installs all of it with the chart.
@@ -66,7 +68,7 @@ func Start(t *testing.T, o Options) *Rig {
 	if os.Getenv(rootVariable) == "" {
 		t.Skip("this test needs a guest with a kubelet; .ci/pods makes one, and runs it")
 	}
-	o.Driver, o.Memory = cmp.Or(o.Driver, "systemd"), cmp.Or(o.Memory, 4*grant.GiB)
+	o.Driver, o.Memory, o.CPUs = cmp.Or(o.Driver, "systemd"), cmp.Or(o.Memory, 4*grant.GiB), cmp.Or(o.CPUs, 8)
 	r := &Rig{Options: o, t: t, ToAPIServer: new(netfault.Gate), ToBrokers: new(netfault.Gate), images: new(sync.Map), programs: t.TempDir()}
 	r.makeNetwork()
 	r.source = r.host("go", "list", "-m", "-f", "{{.Dir}}")

@@ -71,7 +71,7 @@ func TestSpark(t *testing.T) {
 
 // TestALargeJVM has a heap of 4 GiB, on memory and CPUs that a service has requested.
 func TestALargeJVM(t *testing.T) {
-	r := Start(t, Options{Memory: 10 * grant.GiB, Packaged: true})
+	r := Start(t, Options{Memory: 10 * grant.GiB, CPUs: 4, Packaged: true})
 	checkout := startService(r, "checkout", 3500, 8400)
 	r.Apply(job("jvm", "", fmt.Sprintf(`containers: [{name: main, image: %q, command: [java, -Xms4g, -Xmx4g, -cp, /opt, Heap, "3000"],
 	  resources: {requests: {cpu: 1, memory: 4600Mi}}}]`, sparkImage(r))))
@@ -97,7 +97,7 @@ func TestALargeJVM(t *testing.T) {
 // TestAPull has a service want every core while a lent pod's image is being pulled. The runtime does that outside batch, so only
 // the weight of its slice beside that of the kubelet's pods bounds it.
 func TestAPull(t *testing.T) {
-	r := Start(t, Options{Packaged: true})
+	r := Start(t, Options{CPUs: 4, Packaged: true})
 	r.Apply(fmt.Sprintf(`{apiVersion: v1, kind: Pod, metadata: {name: busy, namespace: kube-public}, spec: {nodeName: %s, containers: [{name: main, image: %q,
 	  command: [sh, -c, "nc -l -p 81; for i in 1 2 3 4; do while :; do :; done & done; wait"], resources: {requests: {cpu: 3900m}}}]}}`, Node, BusyBox))
 	r.Guest("until pgrep -fx 'nc -l -p 81'; do sleep 1; done")

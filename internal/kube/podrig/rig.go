@@ -77,6 +77,7 @@ func Start(t *testing.T, o Options) *Rig {
 	r.relay(fmt.Sprint("127.0.0.1:", r.Port), r.ToAPIServer)
 	r.relayFrom(apiService+":443", fmt.Sprint("127.0.0.1:", r.Port), r.ToAPIServer)
 	r.StartControllers()
+	kubetest.Start(t, "kube-scheduler", "--kubeconfig", r.Kubeconfig, "--leader-elect=false", "--secure-port=0")
 	r.serveImages()
 	r.layOutGuest()
 	if !r.Bare {

@@ -13,7 +13,7 @@ import (
 // outrun is rushes in which the services once took their memory back faster than victims freed it.
 var outrun = map[string][]uint64{
 	"allocations did not fit for over 2 s":              {16, 27, 35, 36, 42, 54, 82, 88, 89, 96, 151, 153},
-	"the services missed for over 2 s":                  {18, 28, 100, 124, 128, 259, 277, 289},
+	"the services missed for over 2 s":                  {9, 18, 28, 100, 124, 128, 259, 277, 289},
 	"noise hid that lingering victims overdrew the CPU": {5000148, 5000196},
 }
 

@@ -113,11 +113,14 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	e.growth.clamp(containers, l)
 	e.last = *l
 
+	o.Offer = o.Offer.Min(e.Offer).Max(grant.Resources{})
 	// While hurt services rest, one more container would be one more to kill before they have had their calm.
 	if o.MostStarts = e.Starts; o.MostStarts == 0 || e.breaker.shut || e.breaker.open(s.At) && e.hurts(1) {
-		o.MostStarts, o.Offer.Memory = 1, min(o.Offer.Memory, Allocated(containers).Memory)
+		o.MostStarts = 1
+		if allocated := Allocated(containers); o.Offer.CPU > allocated.CPU { // Otherwise it is closed already, and needs no new version.
+			o.Offer.Memory = min(o.Offer.Memory, allocated.Memory)
+		}
 	}
-	o.Offer = o.Offer.Min(e.Offer).Max(grant.Resources{})
 	e.offers.offered = o.Offer.CPU.Cores()
 	o.ClearTime, o.SurgedAt = e.clearTime(o.Deadline), e.surges.worseAt
 	o.SlowestClearTime = duration(e.All.Longest/e.paceWith(e.LeastIdle)) + lookAhead

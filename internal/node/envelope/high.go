@@ -2,6 +2,7 @@ package envelope
 
 import (
 	"slices"
+	"sort"
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
@@ -48,12 +49,15 @@ func (g *growth) plan(e *Envelope, containers []host.Container, mayGrow bool) {
 		return
 	}
 	pages, first := e.room.present(containers), 0
-	if g.looks++; len(g.paused) > turns {
-		first = g.looks * turns
+	if g.looks++; len(g.paused) > 3 && g.looks%2 == 0 {
+		first = g.looks / 2
 	}
 	for n := range min(len(g.paused), turns) {
 		i := g.paused[(first+n)%len(g.paused)]
 		g.give(e, containers, pages, []int{i}, overshoot)
+		if g.strides[i] == 0 && n >= 2 { // The rest have their turns at later readings.
+			break
+		}
 	}
 	g.give(e, containers, pages, g.running, 0)
 }
@@ -69,19 +73,22 @@ func (g *growth) give(e *Envelope, containers []host.Container, pages []reclaim.
 	for _, i := range some {
 		longest = max(longest, pages[i].Request-pages[i].Memory)
 	}
-	for n, stride := range strides {
-		if longest == 0 || n > 0 && stride >= longest {
-			continue
-		}
+	grow := func(stride grant.Bytes) {
 		for _, i := range some {
-			pages[i], g.strides[i] = reclaim.PagesOf(&containers[i]).GrownBy(stride+overshoot), stride
-		}
-		if e.Fits(pages) {
-			return
+			pages[i], g.strides[i] = reclaim.PagesOf(&containers[i]).GrownBy(stride+min(stride, 1)*overshoot), stride
 		}
 	}
-	for _, i := range some {
-		pages[i], g.strides[i] = reclaim.PagesOf(&containers[i]), 0
+	fits := func(n int) bool {
+		grow(strides[n])
+		return e.Fits(pages)
+	}
+	shortest := len(strides) - 1
+	switch {
+	case longest == 0 || fits(0):
+	case !fits(shortest):
+		grow(0)
+	default:
+		grow(strides[1+sort.Search(shortest-1, func(n int) bool { return strides[1+n] < longest && fits(1+n) })])
 	}
 }
 

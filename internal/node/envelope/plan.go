@@ -189,8 +189,12 @@ func (p *plan) forestall(taken []reclaim.Victim, idle float64, latest time.Durat
 	if hurting {
 		// Growth that goes on needs one kill after another, with no calm second between. It may yet stop, so they are made together
 		// only once they could wait no longer.
-		const margin = 3 * host.Step
-		if all := with(p.ForGrowth(RoundEvery)); p.harm(p.victims(all).Batch, b.debt, b.clearing())+margin > p.left() {
+		next := 2 * host.Step // Until the next kill, which asks again.
+		for next < time.Second && len(with(p.ForGrowth(next))) == len(taken) {
+			next += 2 * host.Step
+		}
+		all := with(p.ForGrowth(p.left() + calm + lookAhead))
+		if p.harm(p.victims(all).Batch, b.debt, b.clearing())+next+lookAhead > p.left() {
 			taken = all
 		}
 	}

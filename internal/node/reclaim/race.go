@@ -84,8 +84,12 @@ func (r *Race) plan(pages []Pages, c course, enough float64) Outcome {
 	if best.Lost <= enough || c.Unrequested == 0 {
 		return best
 	}
-	room := c.Unrequested
+	const mostMisses = 6 // The candidates get worse, and each costs a race.
+	room, misses := c.Unrequested, 0
 	for _, candidate := range r.rank(c, best) {
+		if candidate.Request > room {
+			continue
+		}
 		takes := r.try(candidate)
 		better := false
 		if takes > 0 && takes <= room {
@@ -99,7 +103,10 @@ func (r *Race) plan(pages []Pages, c course, enough float64) Outcome {
 			k := &r.runners[i]
 			k.spared, k.trying = k.spared || k.trying && better, false
 		}
-		if best.Lost <= enough {
+		if !better {
+			misses++
+		}
+		if best.Lost <= enough || misses == mostMisses {
 			break
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/proto/fastproto"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
@@ -111,6 +112,7 @@ type part struct {
 
 // loadChunks decodes many chunks at a time, on every core. After a restart of the whole ledger, leases run out while it does.
 func loadChunks(into *ledger.Loader, from *bufio.Reader) error {
+	defer gctune.PutOff()()   // Nearly all that it allocates stays, and marking that again and again was half of its time.
 	var adding errgroup.Group // The last wave's records, which go in while the next is decoded.
 	defer adding.Wait()       //nolint:errcheck // This is after another error.
 	for {

@@ -24,3 +24,8 @@ plugins:
       - sublet.ledger.v1.CommitResponse
       - sublet.ledger.v1.ReadEndsResponse
       - sublet.scheduler.v1.Row
+  - local: [go, tool, protoc-gen-go-vtproto]
+    out: proto
+    strategy: all
+    opt: [paths=source_relative, features=clone]
+    types: [sublet.scheduler.v1.Job]

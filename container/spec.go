@@ -31,6 +31,8 @@ type Spec struct {
 	Deadline time.Duration // The longest that it may run. Zero means no limit.
 	Patience time.Duration // Replaces its pool's [grant.Sharing.Patience], unless either is zero.
 	Labels   map[string]string
+	// Place is sent as a part of Env. It is kept apart until then, so that a job's tasks can share one map.
+	Place Place
 
 	// NodeSelector is labels that its node must have. SpreadZones has the tasks of a job take turns over the zones that have room.
 	// It is for the scheduler to heed both.

@@ -174,7 +174,7 @@ func randomSpec(rng *rand.Rand) *container.Spec {
 }
 
 func TestTemplatesNeverChangeASpec(t *testing.T) {
-	if n := reflect.TypeFor[container.Spec]().NumField(); n != 26 {
+	if n := reflect.TypeFor[container.Spec]().NumField(); n != 27 {
 		t.Fatalf("Spec has %d fields: teach SpecTo, SpecFrom, overlay, difference and randomSpec the new one", n)
 	}
 	rng := rand.New(rand.NewPCG(1, 2))

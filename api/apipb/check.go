@@ -80,6 +80,11 @@ func checkWord(field, s string, limit int) error {
 
 // CheckSpec accepts a spec that a node can try to run.
 func CheckSpec(s *container.Spec) error {
+	if s.Place != (container.Place{}) {
+		asSent := *s
+		asSent.Env, asSent.Place = s.WholeEnv(), container.Place{}
+		s = &asSent
+	}
 	switch {
 	case s.Request.CPU <= 0 || s.Request.CPU > MaxCPU:
 		return invalid("request.cpu_millis", "must be from 1 to %d", int64(MaxCPU))
@@ -147,6 +152,9 @@ func SpecSize(s *container.Spec) int {
 	return size
 }
 
+// placeSize is the most that the variables of a place count for.
+const placeSize = 105
+
 // specSize also names the largest field.
 func specSize(s *container.Spec) (largest string, size int) {
 	const overhead = 8 // For each entry, so that empty ones count too.
@@ -178,6 +186,9 @@ func specSize(s *container.Spec) (largest string, size int) {
 	add("command", list(s.Command))
 	add("args", list(s.Args))
 	add("env", pairs(s.Env))
+	if s.Place != (container.Place{}) {
+		add("env", placeSize)
+	}
 	add("labels", pairs(s.Labels))
 	add("node_selector", pairs(s.NodeSelector))
 	add("files", files)

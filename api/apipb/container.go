@@ -17,7 +17,7 @@ import (
 // SpecTo builds the message for s. The two share their lists and maps.
 func SpecTo(s *container.Spec) *pb.Spec {
 	m := &pb.Spec{
-		Image: s.Image, Command: s.Command, Args: s.Args, Env: s.Env, Dir: s.Dir, User: s.User,
+		Image: s.Image, Command: s.Command, Args: s.Args, Env: s.WholeEnv(), Dir: s.Dir, User: s.User,
 		Priority: s.Priority, Notice: durationTo(s.Notice), Deadline: durationTo(s.Deadline), Labels: s.Labels, Team: s.Team,
 		Stdin: s.Stdin, SplitStderr: s.SplitStderr, Outputs: s.Outputs, Checkpoint: s.Checkpoint, CheckpointKey: s.CheckpointKey,
 		NodeSelector: s.NodeSelector, SpreadZones: s.SpreadZones,

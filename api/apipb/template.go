@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 
 	"sublet.example/sublet/container"
 )
@@ -75,6 +76,14 @@ func difference(base, s *container.Spec) (*container.Spec, bool) {
 		StreamStdin: changed(&ok, base.StreamStdin, s.StreamStdin), CheckpointAfter: changed(&ok, base.CheckpointAfter, s.CheckpointAfter),
 		PodUID: changed(&ok, base.PodUID, s.PodUID),
 		Team:   changed(&ok, base.Team, s.Team), HugePages: changed(&ok, base.HugePages, s.HugePages),
+	}
+	switch from, to := base.Place, s.Place; {
+	case to == container.Place{}:
+		ok = ok && from == to
+	case from.Job == to.Job && from.Count == to.Count && top.Env == nil:
+		top.Env = map[string]string{container.IndexVar: strconv.Itoa(int(to.Index))}
+	default:
+		top.Place = to
 	}
 	return top, ok
 }

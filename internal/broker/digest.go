@@ -22,7 +22,7 @@ func (d *digester) of(s *container.Spec) ledger.Digest {
 	d.text(s.Image, s.Dir, s.User)
 	d.text(s.Command...)
 	d.text(s.Args...)
-	d.pairs(s.Env)
+	d.pairs(s.WholeEnv())
 	d.pairs(s.Labels)
 	d.numbers(int64(s.Request.CPU), int64(s.Request.Memory), int64(s.Priority), int64(s.Notice), int64(s.Deadline))
 	d.numbers(int64(len(s.Files)))

@@ -44,7 +44,7 @@ func (c *Core) passVerdicts(now mono.Time) {
 		if j == nil {
 			return
 		}
-		v.waiting, work = v.waiting[1:], work+int(j.weight()/rowWeight)+int(j.row.GetJob().GetTasks())
+		v.waiting, work = v.waiting[1:], work+int(j.weight/rowWeight)+int(j.row.GetJob().GetTasks())
 		if v.succeeded {
 			j.row.Job.After = slices.DeleteFunc(j.row.Job.After, func(id uint64) bool { return id == uint64(v.job) })
 			c.noteJob(j)

@@ -87,7 +87,7 @@ func (c *Core) Replay(mark Mark, tasks ...Task) {
 	c.restores, c.firstOwn = mark.restores, c.next
 	for i := range tasks {
 		from := &tasks[i]
-		t := c.tasks[from.ID]
+		t := c.tasks.get(from.ID)
 		switch {
 		case !from.State.Final():
 			c.restore(t, from)

@@ -62,7 +62,8 @@ func CheckJob(m *pb.SubmitJobRequest) (*CheckedJob, error) {
 		return nil, err
 	}
 	longest := *withLongestKey(j.spec)
-	longest.Env = withPlace(j.spec.Env, math.MaxUint64, MaxJobTasks, MaxJobTasks)
+	last := container.Spec{Env: j.spec.Env, Place: container.Place{Job: math.MaxUint64, Index: MaxJobTasks, Count: MaxJobTasks}}
+	longest.Env = last.WholeEnv()
 	added := len(longest.Env) - len(j.spec.Env)
 	if err := checkWhole(&longest, added); err != nil {
 		return nil, inField("spec.", err)

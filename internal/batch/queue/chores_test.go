@@ -27,11 +27,11 @@ func TestALargeJobIsAddedAndCancelledInSmallChangesAndOthersGoBetween(t *testing
 	w.save()
 	other := w.submit(queuetest.JobSpec()(0))
 	w.save()
-	if w.step(); !w.Busy(job) || w.task(other).State == Queued || len(w.tasks) < SliceTasks {
+	if w.step(); !w.Busy(job) || w.task(other).State == Queued || w.tasks.len() < SliceTasks {
 		t.Fatalf("while the job is added (%v), another task is %v", w.Busy(job), w.task(other).State)
 	}
-	if w.settle(); w.Job(job).GetRunning() != 1 || len(w.tasks) != largeJob+1 {
-		t.Fatalf("%v, and there are %d tasks", w.Job(job), len(w.tasks))
+	if w.settle(); w.Job(job).GetRunning() != 1 || w.tasks.len() != largeJob+1 {
+		t.Fatalf("%v, and there are %d tasks", w.Job(job), w.tasks.len())
 	}
 	w.CancelJob(w.now, job)
 	w.settle()
@@ -60,8 +60,8 @@ func TestAJobThatACrashCutsShortRunsNothingAndFreesItsKey(t *testing.T) {
 			}
 		}
 		w.settle()
-		if stored := w.storedJob(job); stored.GetState() != pb.JobState_JOB_STATE_CANCELLED || stored.GetCancelled() != largeJob || len(w.order)+len(w.tasks)+w.missing != 0 {
-			t.Fatalf("seed %d: %v, with %d containers and %d tasks", seed, stored, len(w.order), len(w.tasks))
+		if stored := w.storedJob(job); stored.GetState() != pb.JobState_JOB_STATE_CANCELLED || stored.GetCancelled() != largeJob || len(w.order)+w.tasks.len()+w.missing != 0 {
+			t.Fatalf("seed %d: %v, with %d containers and %d tasks", seed, stored, len(w.order), w.tasks.len())
 		}
 		for _, changes := range w.disk {
 			if len(changes.Jobs) > 0 && changes.Jobs[0].GetKey() != nil {

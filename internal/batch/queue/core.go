@@ -2,6 +2,7 @@ package queue
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"runtime"
 	"slices"
@@ -53,7 +54,7 @@ type Core struct {
 
 	queue      string
 	next       TaskID
-	tasks      map[TaskID]*task
+	tasks      table[task]
 	cancelling map[TaskID]*task // Those of the tasks that are.
 	lastJob    *job             // For Replay to share.
 	firstOwn   TaskID           // The tasks from here on were submitted to this Core.
@@ -96,11 +97,11 @@ func NewCore(queue string, observer Observer) *Core {
 	placer := placement.New[*task]()
 	c := &Core{
 		observer: observer, placer: placer, queue: queue, next: 1,
-		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(job),
+		cancelling: map[TaskID]*task{}, lastJob: new(job),
 		jobs: jobs{open: map[TaskID]*job{}, dependents: map[TaskID][]*job{}}, usage: map[UsageKey]*pb.Usage{},
 		teams:      teams{policy: new(pb.Teams), numbers: map[string]placement.Team{}},
 		collection: collection{backlog: newBacklog(), collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}, strays: map[TaskID]*container.Record{}},
-		specs:      specs{held: map[TaskID]*container.Spec{}, reserved: map[int]grant.Resources{}},
+		specs:      specs{reserved: map[int]grant.Resources{}},
 	}
 	placer.ConstraintOf = c.laneOf
 	return c
@@ -114,7 +115,7 @@ func (c *Core) Attach(link *session.Core) { c.link = link }
 func (c *Core) Lead(now, born mono.Time, changes uint64) {
 	c.born = born
 	c.guessVouched(changes)
-	for _, t := range sorted(c.collecting, func(*task) bool { return true }) {
+	for _, t := range sorted(maps.Values(c.collecting), func(*task) bool { return true }) {
 		c.addExit(now, t)
 	}
 }
@@ -180,7 +181,7 @@ func (c *Core) leaveSession() {
 	if c.inPhase[starting]+c.inPhase[running] == 0 {
 		return
 	}
-	for _, t := range slices.Backward(sorted(c.tasks, func(t *task) bool { return t.phase == starting || t.phase == running })) {
+	for _, t := range slices.Backward(sorted(c.tasks.values(), func(t *task) bool { return t.phase == starting || t.phase == running })) {
 		c.requeue(t)
 	}
 }
@@ -201,13 +202,13 @@ func (c *Core) Prefetch(nodes []*session.Node, ends []container.Record) {
 		ids = append(ids, id)
 	}
 	for _, id := range ids {
-		if t := c.tasks[id]; t != nil {
+		if t := c.tasks.get(id); t != nil {
 			tasks = append(tasks, t)
 		}
 	}
 	var sum int
 	for _, id := range ids {
-		runtime.KeepAlive(c.held[id])
+		runtime.KeepAlive(c.held.get(id))
 	}
 	for _, t := range tasks {
 		if t.tries != nil {
@@ -268,7 +269,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 func (c *Core) endCancelled(now mono.Time) {
 	for _, id := range slices.Sorted(maps.Keys(c.cancelling)) {
 		c.inTurn(now, func(now mono.Time) {
-			if t := c.tasks[id]; t != nil && t.phase.queued() {
+			if t := c.tasks.get(id); t != nil && t.phase.queued() {
 				c.finish(now, t, Cancelled)
 			}
 		})
@@ -449,7 +450,7 @@ func (c *Core) requeue(t *task) {
 // taskOf returns the task of a container, with its tries, or nil if that is over.
 func (c *Core) taskOf(id container.ID) *task {
 	queue, number := TaskOf(id)
-	t := c.tasks[number]
+	t := c.tasks.get(number)
 	if queue != c.queue || t == nil {
 		return nil
 	}
@@ -458,9 +459,9 @@ func (c *Core) taskOf(id container.ID) *task {
 }
 
 // sorted returns the tasks that pass a test, oldest first.
-func sorted(all map[TaskID]*task, keep func(*task) bool) []*task {
+func sorted(all iter.Seq[*task], keep func(*task) bool) []*task {
 	var tasks []*task
-	for t := range maps.Values(all) {
+	for t := range all {
 		if keep(t) {
 			tasks = append(tasks, t)
 		}

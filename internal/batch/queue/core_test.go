@@ -63,7 +63,7 @@ func TestATaskThatIsKilledForMemoryAtEachStartWaitsLongerEachTime(t *testing.T) 
 			t.Fatalf("it waited for %v, not %v s", got, want)
 		}
 	}
-	if next := w.tasks[id].nextBackoff; next != 6*time.Hour {
+	if next := w.tasks.get(id).nextBackoff; next != 6*time.Hour {
 		t.Fatalf("the next wait would be %v", next)
 	}
 	for range 7 {

@@ -16,7 +16,7 @@ const tooOld = "the nodes that it would fit, or their brokers, are older than th
 
 // Explain says why a task is queued. Both results are zero if it is not.
 func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
-	t := c.tasks[id]
+	t := c.tasks.get(id)
 	switch {
 	case t == nil || !t.phase.queued():
 		return pb.WaitReason_WAIT_REASON_UNSPECIFIED, ""

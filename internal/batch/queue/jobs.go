@@ -19,7 +19,8 @@ import (
 type job struct {
 	Job
 	team    placement.Team
-	row     *pb.JobRow // Nil unless it is listed. Its counts of queued and running tasks, and its state, are not kept up.
+	row     *pb.JobRow  // Nil unless it is listed. Its counts of queued and running tasks, and its state, are not kept up.
+	weight  grant.Bytes // Of its row, which names all of its outputs.
 	running uint32
 	spec    *container.Spec // Nil unless it was submitted to this Core, and there was room to hold it.
 	// held keeps its tasks out of the line. It is set while its row holds it, in memory or in the store. It says nothing
@@ -46,7 +47,7 @@ func partSize(part *container.Spec) grant.Bytes { return 1 + sizeOf(part) }
 
 func (c *Core) openJob(row *pb.JobRow) *job {
 	m := row.GetJob()
-	j := &job{row: row, team: c.teamNumber(m.GetTeam()), held: true}
+	j := &job{row: row, team: c.teamNumber(m.GetTeam()), held: true, weight: grant.Bytes(rowWeight + proto.Size(m))}
 	j.Job = Job{ID: TaskID(m.GetId()), Owner: m.GetOwner(), Team: m.GetTeam(), Submitted: TimeOf(m.GetSubmittedAt()), Listed: true}
 	c.open[j.ID] = j
 	c.counts.SpecBytes += grant.Bytes(row.GetSpecBytes())
@@ -77,7 +78,7 @@ func (j *job) unfinished() uint32 {
 }
 
 func (j *job) view() *pb.Job {
-	m := proto.CloneOf(j.row.GetJob())
+	m := j.row.GetJob().CloneVT()
 	m.Running, m.Queued = j.running, j.unfinished()-j.running
 	switch over := j.unfinished() == 0; {
 	case over && m.GetFailed() > 0:
@@ -102,7 +103,7 @@ func JobIsFinal(m *pb.Job) bool { return m.GetState() >= pb.JobState_JOB_STATE_S
 // noteJob has a listed job's state stored, as it is at the next save.
 func (c *Core) noteJob(j *job) {
 	if !j.unsaved {
-		j.unsaved, c.changed, c.weight = true, append(c.changed, j), c.weight+j.weight()
+		j.unsaved, c.changed, c.weight = true, append(c.changed, j), c.weight+j.weight
 	}
 }
 
@@ -180,7 +181,7 @@ func (c *Core) release(stored *pb.JobRow) {
 
 func (c *Core) eachTaskOf(j *job, f func(*task)) {
 	for i := range j.row.GetJob().GetTasks() {
-		if t := c.tasks[j.ID+TaskID(i)]; t != nil {
+		if t := c.tasks.get(j.ID + TaskID(i)); t != nil {
 			f(t)
 		}
 	}
@@ -235,15 +236,6 @@ func WithPart(shared, part *container.Spec) *container.Spec {
 		spec.Stdin = part.Stdin
 	}
 	return &spec
-}
-
-// withPlace returns env with the variables that tell a task where in its job it is.
-func withPlace(env map[string]string, job TaskID, index, count uint64) map[string]string {
-	return withEnv(env, map[string]string{
-		"SUBLET_JOB_ID":     strconv.FormatUint(uint64(job), 10),
-		"SUBLET_TASK_INDEX": strconv.FormatUint(index, 10),
-		"SUBLET_TASK_COUNT": strconv.FormatUint(count, 10),
-	})
 }
 
 func withEnv(env, more map[string]string) map[string]string {

@@ -141,7 +141,7 @@ func TestAQuotaAndAHighestPriorityHoldAfterAFailover(t *testing.T) {
 	w.crash()
 	w.end(w.running()[0], container.Exited, 0)
 	w.settle()
-	if len(w.running()) != 3 || w.lastSpec.Priority != -1 || w.lastSpec.Env["SUBLET_TASK_INDEX"] != "3" {
+	if len(w.running()) != 3 || w.lastSpec.Priority != -1 || w.lastSpec.WholeEnv()["SUBLET_TASK_INDEX"] != "3" {
 		t.Fatalf("%d run; the last is %+v", len(w.running()), w.lastSpec)
 	}
 }

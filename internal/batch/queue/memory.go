@@ -8,8 +8,8 @@ const longQueue = 100_000
 func (c *Core) MemoryLimit() int64 {
 	const least, base, perTask, perShape, perContainer, step = 640 << 20, 256 << 20, 224, 512, 2048, 16 << 20
 	containers := c.inPhase[starting] + c.inPhase[running] + c.inPhase[collecting]
-	if waiting := len(c.tasks) - containers; waiting < longQueue || waiting < 4*containers {
+	if waiting := c.tasks.len() - containers; waiting < longQueue || waiting < 4*containers {
 		return 0
 	}
-	return max(least, base+perTask*int64(len(c.tasks))+perShape*int64(c.placer.Shapes())+perContainer*int64(containers)) / step * step
+	return max(least, base+perTask*int64(c.tasks.len())+perShape*int64(c.placer.Shapes())+perContainer*int64(containers)) / step * step
 }

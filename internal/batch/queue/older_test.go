@@ -84,7 +84,7 @@ func TestATeamsOtherTasksRunOnAnOlderNodeWhileOneWaits(t *testing.T) {
 			t.Errorf("task %d says %q", id, why)
 		}
 	}
-	if len(w.held) > 0 {
-		t.Errorf("%d specs are still held", len(w.held))
+	if w.held.len() > 0 {
+		t.Errorf("%d specs are still held", w.held.len())
 	}
 }

@@ -1,8 +1,6 @@
 package queue
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
 )
@@ -44,6 +42,3 @@ func (p *pace) catchUp(now mono.Time, until grant.Bytes) {
 		f(now)
 	}
 }
-
-// weight is that of a job's row, which names all of its outputs.
-func (j *job) weight() grant.Bytes { return grant.Bytes(rowWeight + proto.Size(j.row.GetJob())) }

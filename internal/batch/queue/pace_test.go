@@ -110,7 +110,7 @@ func TestTasksThatWereCancelledWithNoSessionEndInBoundedChanges(t *testing.T) {
 	for w.CancelJob(w.now, 1); w.Busy(1); {
 		w.save()
 	}
-	if w.settle(); len(w.tasks)+len(w.order) > 0 || slices.ContainsFunc(w.disk, func(c Changes) bool { return len(c.Tasks) > tasks*2/3 }) {
-		t.Errorf("%d tasks are left, %d ran, or one change has most of them", len(w.tasks), len(w.order))
+	if w.settle(); w.tasks.len()+len(w.order) > 0 || slices.ContainsFunc(w.disk, func(c Changes) bool { return len(c.Tasks) > tasks*2/3 }) {
+		t.Errorf("%d tasks are left, %d ran, or one change has most of them", w.tasks.len(), len(w.order))
 	}
 }

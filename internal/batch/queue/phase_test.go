@@ -21,7 +21,7 @@ func (w *world) wantTrueCounts() {
 	w.t.Helper()
 	var inPhase [phases]int
 	used, underway := map[placement.Team]grant.Resources{}, map[*job]uint32{}
-	for _, t := range w.tasks {
+	for t := range w.tasks.values() {
 		inPhase[t.phase]++
 		underway[t.job] += uint32(oneIf(t.view().State != Queued || t.cancelling))
 		picked := slices.ContainsFunc(w.picks, func(p pick) bool { return p.task == t })

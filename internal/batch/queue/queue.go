@@ -55,7 +55,7 @@ func (c *Core) Counts() Counts {
 
 // Fits returns ErrFull unless the queue has room for more tasks, whose specs have this size in all.
 func (c *Core) Fits(tasks int, size grant.Bytes) error {
-	if len(c.tasks)+c.missing+tasks > MaxTasks || c.counts.SpecBytes+size > MaxSpecBytes {
+	if c.tasks.len()+c.missing+tasks > MaxTasks || c.counts.SpecBytes+size > MaxSpecBytes {
 		return fmt.Errorf("%w: it holds at most %d unfinished tasks, with %v of specs", ErrFull, MaxTasks, MaxSpecBytes)
 	}
 	return nil
@@ -71,7 +71,7 @@ func (c *Core) NextID() TaskID { return c.next }
 func (c *Core) Name() string { return c.queue }
 
 // Unfinished returns how many tasks are not final.
-func (c *Core) Unfinished() int { return len(c.tasks) }
+func (c *Core) Unfinished() int { return c.tasks.len() }
 
 // Submit adds tasks as a job that is not listed. They get ids in a row from the one returned, and run once they are saved. The caller has
 // checked the specs, the keys and [Core.Fits].
@@ -101,7 +101,7 @@ func (c *Core) add(t *task) {
 
 // Cancel ends a task for good, stopping its container if it has one. It does nothing unless the task is unfinished.
 func (c *Core) Cancel(now mono.Time, id TaskID) {
-	switch t := c.tasks[id]; {
+	switch t := c.tasks.get(id); {
 	case t == nil || t.cancelling:
 	case t.phase.queued() && (c.session != nil || c.neverAsked(t)):
 		c.finish(now, t, Cancelled)
@@ -121,14 +121,14 @@ func (c *Core) neverAsked(t *task) bool {
 
 // Get returns a task, if it is unfinished.
 func (c *Core) Get(id TaskID) (Task, bool) {
-	if t := c.tasks[id]; t != nil {
+	if t := c.tasks.get(id); t != nil {
 		return t.view(), true
 	}
 	return Task{}, false
 }
 
 func (c *Core) admit(t *task) {
-	c.tasks[t.id] = t
+	c.tasks.add(t.id, t)
 	c.setPhase(t, held)
 	c.counts.Unstarted++
 	c.counts.SpecBytes += grant.Bytes(t.specSize)
@@ -162,7 +162,7 @@ func (c *Core) remove(t *task) {
 		c.counts.Unstarted--
 	}
 	c.counts.SpecBytes -= grant.Bytes(t.specSize)
-	delete(c.tasks, t.id)
+	c.tasks.remove(t.id)
 	delete(c.cancelling, t.id)
 	if stray := c.strays[t.id]; stray != nil {
 		c.stops = append(c.stops, stray.ID)

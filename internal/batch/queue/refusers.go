@@ -121,7 +121,7 @@ func (c *Core) failSome(now mono.Time, of *task) int {
 	}
 	slice := min(SliceTasks, tasks-r.failedTo)
 	for i := range slice {
-		if t := c.tasks[first+TaskID(r.failedTo+i)]; t != nil && t.phase == ready {
+		if t := c.tasks.get(first + TaskID(r.failedTo+i)); t != nil && t.phase == ready {
 			t.try()
 			t.End = container.End{Reason: container.FailedToStart, Detail: "the nodes do not allow this image or user"}
 			c.finish(now, t, Failed)

@@ -49,7 +49,8 @@ type lasting struct {
 
 func lastingOf(c *Core) lasting {
 	l := lasting{tasks: map[TaskID]Task{}, toHear: map[[2]TaskID]bool{}, toStart: c.placer.Waiting()}
-	for id, t := range c.tasks {
+	for t := range c.tasks.values() {
+		id := t.id
 		l.toStart += oneIf(t.mayStart() && t.phase >= backingOff && t.phase <= running)
 		view := t.view()
 		view.State, view.Container, view.Node = Queued, "", ""
@@ -163,7 +164,7 @@ func runAllRoutes(t *testing.T, random *rand.Rand, withLarge bool) {
 		}
 		for _, id := range w.running() {
 			_, task := TaskOf(id)
-			if w.tasks[task] == nil {
+			if w.tasks.get(task) == nil {
 				t.Fatalf("%s runs, and its task is over", id)
 			}
 			for _, other := range after[task] {

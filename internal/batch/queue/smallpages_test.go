@@ -86,7 +86,7 @@ func TestATaskThatMightFitAloneWaitsForNoRoomierNode(t *testing.T) {
 func TestATaskThatNoNodeCanHoldIsTriedAgainAfterHours(t *testing.T) {
 	w, id := tooLarge(t)
 	w.settleFor(time.Minute)
-	w.tasks[id].unheldAt = w.now.Add(-retry.SmallPagesLife)
+	w.tasks.get(id).unheldAt = w.now.Add(-retry.SmallPagesLife)
 	w.settleFor(2 * lookAgain)
 	w.want(id, Running, container.SmallPagesTrustedAfter)
 }

@@ -23,7 +23,7 @@ const (
 // specs is the few specs that a Core holds. The rest wait in the store. Placement needs only a task's shape, so it picks
 // a node first, and that room is reserved while the driver reads the spec. No disk is ever read under the session's lock.
 type specs struct {
-	held     map[TaskID]*container.Spec
+	held     table[container.Spec]
 	heldSize grant.Bytes
 	jobsSize grant.Bytes // Of the specs that jobs hold.
 
@@ -66,7 +66,7 @@ func (c *Core) Wanted() []Recipe {
 
 // Loaded takes a spec that was wanted. It returns false if the spec is nil, and yet the task is unfinished.
 func (c *Core) Loaded(id TaskID, spec *container.Spec) bool {
-	t := c.tasks[id]
+	t := c.tasks.get(id)
 	if t != nil && spec != nil && t.phase != collecting {
 		c.holdSpec(t, spec)
 	}
@@ -91,7 +91,7 @@ func (c *Core) specToRun(t *task) *container.Spec {
 		own.CheckpointKey, own.CheckpointAfter = CheckpointKey(c.queue, t.id), t.saver()
 	}
 	if t.job.Listed {
-		own.Env = withPlace(spec.Env, t.job.ID, uint64(t.id-t.job.ID), uint64(t.job.row.GetJob().GetTasks()))
+		own.Place = container.Place{Job: uint64(t.job.ID), Index: uint32(t.id - t.job.ID), Count: t.job.row.GetJob().GetTasks()}
 		own.Outputs = OutputsOf(spec.Outputs, uint64(t.id-t.job.ID))
 	}
 	return &own
@@ -123,15 +123,15 @@ func (c *Core) mayHold() grant.Bytes {
 }
 
 func (s *specs) holdSpec(t *task, spec *container.Spec) {
-	if s.held[t.id] == nil {
-		s.held[t.id] = spec
+	if s.held.get(t.id) == nil {
+		s.held.add(t.id, spec)
 		s.heldSize += t.wholeSize()
 	}
 }
 
 func (s *specs) dropSpec(t *task) {
-	if s.held[t.id] != nil {
-		delete(s.held, t.id)
+	if s.held.get(t.id) != nil {
+		s.held.remove(t.id)
 		s.heldSize -= t.wholeSize()
 	}
 }
@@ -151,7 +151,7 @@ func (s *specs) dropJobSpec(j *job) {
 // holdParts holds the whole specs of a job's new tasks, while there is room.
 func (c *Core) holdParts(parts []Added) {
 	for _, part := range parts {
-		if t := c.tasks[part.ID]; t != nil && t.phase.queued() && t.job.spec != nil && c.heldSize+t.wholeSize() <= c.mayHold() {
+		if t := c.tasks.get(part.ID); t != nil && t.phase.queued() && t.job.spec != nil && c.heldSize+t.wholeSize() <= c.mayHold() {
 			c.holdSpec(t, WithPart(t.job.spec, part.Spec))
 		}
 	}
@@ -162,7 +162,7 @@ func (s *specs) specOf(t *task) *container.Spec {
 	if t.specSize == 0 && t.job.spec != nil {
 		return t.job.spec
 	}
-	return s.held[t.id]
+	return s.held.get(t.id)
 }
 
 func (s *specs) mayPick(window int) bool { return len(s.picks) < window && s.pickedSize < maxPicked }

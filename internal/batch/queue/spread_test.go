@@ -34,7 +34,7 @@ func TestATaskWaitsForANodeWithItsLabelsAndHoldsUpNoOther(t *testing.T) {
 	}
 	w.lendIn("east", "ssd", 3, 1)
 	w.want(selects, Running, 0)
-	if node := w.tasks[selects].Node; node != "east-ssd" {
+	if node := w.tasks.get(selects).Node; node != "east-ssd" {
 		t.Errorf("it runs on %s", node)
 	}
 }
@@ -53,7 +53,7 @@ func TestTasksSpreadOverTheZonesThatHaveRoom(t *testing.T) {
 		id := w.submit(&spec)
 		w.settle()
 		w.want(id, Running, 0)
-		ran[w.tasks[id].Node]++
+		ran[w.tasks.get(id).Node]++
 	}
 	if !maps.Equal(ran, map[string]int{"east-ssd": 7, "west-ssd": 4, "north-ssd": 1}) {
 		t.Errorf("they ran on %v", ran)

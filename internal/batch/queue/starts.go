@@ -43,7 +43,7 @@ func (c *Core) noteIfUnsaved(t *task) {
 
 // SaveStart has a task's start stored with the next change, if it is not yet.
 func (c *Core) SaveStart(id TaskID) {
-	if t := c.tasks[id]; t != nil {
+	if t := c.tasks.get(id); t != nil {
 		c.noteIfUnsaved(t)
 	}
 }

@@ -41,11 +41,15 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	mayBeKilled := a.Serve || slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Target == scenario.Scheduler })
+	if !mayBeKilled {
+		record = &deferredRecord{record: record}
+	}
 	defer func() { err = errors.Join(err, record.Close()) }()
 	// The core's reading is from the start of what may be a long batch. Go's own clock costs no system call.
 	origin := time.Now().Add(-a.now())
 	at := func(mono.Time) time.Duration { return time.Since(origin) }
-	tap := &schedulerTap{schedtap.Observer{Tap: history.NewSchedulerTap(record, a.Run), At: at}, record}
+	tap := &schedulerTap{schedtap.Observer{Tap: history.NewSchedulerTap(record, a.Run), At: at}, record, mayBeKilled}
 	options := server.Options{
 		Dir: a.Dir, Observer: tap, Logger: a.log, CountFromOne: true, CommitDelay: a.ZoneRoundTrip,
 		Client: client.Options{Pool: pool, Brokers: a.Plan.Brokers(), TLS: a.credentials.ClientTLS(), Dial: a.dialAcrossZones()},
@@ -116,8 +120,13 @@ func glanceAt(batch *server.Scheduler) glance {
 // schedulerTap records what the scheduler sends and receives.
 type schedulerTap struct {
 	schedtap.Observer
-	record record
+	record      record
+	mayBeKilled bool
 }
 
 // Flush makes the record survive a SIGKILL. An error stays, and the next flush by the clock returns it.
-func (t *schedulerTap) Flush() { _ = t.record.Flush() }
+func (t *schedulerTap) Flush() {
+	if t.mayBeKilled {
+		_ = t.record.Flush()
+	}
+}

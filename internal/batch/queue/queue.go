@@ -13,7 +13,7 @@ import (
 
 // The bounds of a queue.
 const (
-	MaxTasks     = 4 << 20       // Unfinished tasks.
+	MaxTasks     = 4 << 20       // Unfinished tasks, besides those that run. A pool of 250,000 nodes runs more than this.
 	MaxSpecBytes = 4 * grant.GiB // Their specs together.
 	MaxPage      = 10_000        // The tasks or jobs in one page of a list.
 )
@@ -55,8 +55,9 @@ func (c *Core) Counts() Counts {
 
 // Fits returns ErrFull unless the queue has room for more tasks, whose specs have this size in all.
 func (c *Core) Fits(tasks int, size grant.Bytes) error {
-	if c.tasks.len()+c.missing+tasks > MaxTasks || c.counts.SpecBytes+size > MaxSpecBytes {
-		return fmt.Errorf("%w: it holds at most %d unfinished tasks, with %v of specs", ErrFull, MaxTasks, MaxSpecBytes)
+	waiting := c.tasks.len() - c.inPhase[starting] - c.inPhase[running]
+	if waiting+c.missing+tasks > MaxTasks || c.counts.SpecBytes+size > MaxSpecBytes {
+		return fmt.Errorf("%w: it holds at most %d unfinished tasks besides those that run, with %v of specs", ErrFull, MaxTasks, MaxSpecBytes)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,31 +141,89 @@ func (c *jobLogsCmd) Run(ctx context.Context) error {
 		notify("this is the output so far; " + progress(r.job))
 	}
 	unrun := r.unrun()
-	for tasks := range slices.Chunk(slices.DeleteFunc(r.tasks, func(t queue.Task) bool { return t.Last == "" }), readers) {
-		texts := make([]bytes.Buffer, len(tasks))
-		var reading errgroup.Group
-		for i := range tasks {
-			reading.Go(func() error {
-				return r.report(ctx, &tasks[i], r.copy(ctx, &texts[i], &tasks[i], container.Output{Stderr: c.Stderr}))
-			})
-		}
-		err := reading.Wait()
-		for i := 0; i < len(tasks) && err == nil; i++ {
-			_, err = os.Stdout.Write(c.shown(&tasks[i], texts[i].Bytes()))
-		}
-		if err != nil {
-			return err
-		}
+	if err := c.show(ctx, r, os.Stdout); err != nil {
+		return err
 	}
 	return errors.Join(r.outcome(), unrun)
 }
 
-func (c *jobLogsCmd) shown(t *queue.Task, text []byte) (lines []byte) {
-	if !c.Prefix {
-		return text
+// show writes the tasks' output in order. It reads the start of the next few meanwhile, and holds no more than that.
+func (c *jobLogsCmd) show(ctx context.Context, r *jobReader, out io.Writer) error {
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(readers)
+	last := make(chan struct{})
+	close(last)
+	for i := 0; i < len(r.tasks) && ctx.Err() == nil; i++ {
+		t := &r.tasks[i]
+		if t.Last == "" {
+			continue
+		}
+		w, shown := &inTurn{ctx: ctx, turn: last, out: out}, make(chan struct{})
+		if c.Prefix {
+			w.prefix = fmt.Sprintf("%d: ", t.ID-t.Job.ID)
+		}
+		last = shown
+		reading.Go(func() error {
+			unread := r.report(ctx, t, r.copy(ctx, w, t, container.Output{Stderr: c.Stderr}))
+			if unread != nil {
+				return unread
+			}
+			if err := w.finish(); err != nil {
+				return err
+			}
+			close(shown)
+			return nil
+		})
 	}
-	for line := range bytes.Lines(text) {
-		lines = fmt.Appendf(lines, "%d: %s\n", t.ID-t.Job.ID, bytes.TrimSuffix(line, []byte("\n")))
+	stopped := context.Cause(ctx) // Wait ends ctx too.
+	err := reading.Wait()
+	return cmp.Or(err, stopped)
+}
+
+// inTurn writes one task's output once that of the tasks before it is out.
+type inTurn struct {
+	ctx     context.Context
+	turn    <-chan struct{}
+	out     io.Writer
+	prefix  string // For each line.
+	midLine bool
+}
+
+func (w *inTurn) await() error {
+	select {
+	case <-w.turn:
+		return nil
+	case <-w.ctx.Done():
+		return context.Cause(w.ctx)
 	}
-	return lines
+}
+
+func (w *inTurn) Write(data []byte) (int, error) {
+	if len(data) == 0 {
+		return 0, nil
+	}
+	if err := w.await(); err != nil {
+		return 0, err
+	}
+	if w.prefix == "" {
+		return w.out.Write(data)
+	}
+	var lines []byte
+	for line := range bytes.Lines(data) {
+		if !w.midLine {
+			lines = append(lines, w.prefix...)
+		}
+		lines, w.midLine = append(lines, line...), !bytes.HasSuffix(line, []byte("\n"))
+	}
+	_, err := w.out.Write(lines)
+	return len(data), err
+}
+
+// finish returns in its turn, and ends the last line if lines have a prefix.
+func (w *inTurn) finish() error {
+	if !w.midLine {
+		return w.await()
+	}
+	_, err := w.Write([]byte("\n"))
+	return err
 }

@@ -236,6 +236,9 @@ func (s *Settings) visible() (paths []string, err error) {
 }
 
 func (s *Settings) access() (a sandbox.Access, err error) {
+	if s.InPod { // It runs no container of its own, and its image has no users.
+		return a, nil
+	}
 	a.BareCommands, a.OwnUsers = s.BareCommands, s.User == ""
 	if a.Syscalls, err = seccomp.Filter(); err != nil {
 		return a, err

@@ -90,6 +90,7 @@ func (m *Machine) Memory() (Usage, error) {
 		Total:       grant.Bytes(info[infoTotal]) * grant.KiB,
 		Used:        grant.Bytes(info[infoTotal]-info[infoAvailable]+heap+info[infoDirty]+info[infoWriteback]) * grant.KiB,
 		Anonymous:   grant.Bytes(info[infoAnon]+info[infoShmem]) * grant.KiB,
+		Dirty:       grant.Bytes(info[infoDirty]+info[infoWriteback]) * grant.KiB,
 		ActiveCache: grant.Bytes(info[infoActiveFile]) * grant.KiB,
 	}, err
 }

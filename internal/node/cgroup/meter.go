@@ -5,6 +5,7 @@ package cgroup
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,16 +19,17 @@ type Usage struct {
 	Used        grant.Bytes // All but clean file cache, which the kernel takes back by itself.
 	Anonymous   grant.Bytes // The part of Used that belongs to processes, or lies in tmpfs.
 	ActiveCache grant.Bytes // Recently used file cache. The kubelet counts it as used.
+	Dirty       grant.Bytes // File cache that has yet to be written, which is part of Used.
 	Total       grant.Bytes // The machine's size, which a balloon or hot-plug changes. Zero for a group.
 
 	// Only a group's reading has these.
 	Charged   grant.Bytes // Everything that counts against its cap.
 	Sockets   grant.Bytes // The part of Used that is TCP and UDP buffers. On v1 it is not in Charged, and needs [Group.LimitSockets].
+	Kernel    grant.Bytes // Only on v1: the part of Used that is the kernel's own, some of which it could drop.
 	Moving    grant.Bytes // How far that moved during the reading.
 	Huge      grant.Bytes // The part of Anonymous that is in huge pages.
 	Shared    grant.Bytes // The part of Anonymous that lies in tmpfs or shared memory.
 	Clean     grant.Bytes // File cache that needs no writing.
-	Dirty     grant.Bytes // The rest of its file cache, which is part of Used.
 	Mapped    grant.Bytes // File cache that processes have mapped. It errs low beside a tmpfs that is not mapped.
 	Refaulted grant.Bytes // A counter of the file cache that was reclaimed, and then read again.
 	Swapped   grant.Bytes // On v2 it needs [Meter.WatchProtection], as do Min and Low.
@@ -40,6 +42,7 @@ type Meter struct {
 	v2                          bool
 	cpu, charged, stat, stalled file
 	swapped, min, low, sockets  file
+	kernel                      file
 
 	last Usage
 	unlocked
@@ -85,7 +88,8 @@ func (g Group) Meter() (*Meter, error) {
 		m.charged.open(g.path(Memory, "memory.usage_in_bytes", "memory.current")),
 		m.stat.open(g.path(Memory, "memory.stat", "memory.stat")))
 	if err == nil && !g.V2 {
-		err = m.sockets.openIfThere(g.path(Memory, "memory.kmem.tcp.usage_in_bytes", ""))
+		err = errors.Join(m.sockets.openIfThere(g.path(Memory, "memory.kmem.tcp.usage_in_bytes", "")),
+			m.kernel.openIfThere(g.path(Memory, "memory.kmem.usage_in_bytes", "")))
 	}
 	if err != nil {
 		m.Close()
@@ -121,7 +125,7 @@ func (m *Meter) WatchProtection(g Group) error {
 
 // Close releases the files.
 func (m *Meter) Close() {
-	for _, f := range []*file{&m.cpu, &m.charged, &m.stat, &m.stalled, &m.swapped, &m.min, &m.low, &m.sockets} {
+	for _, f := range []*file{&m.cpu, &m.charged, &m.stat, &m.stalled, &m.swapped, &m.min, &m.low, &m.sockets, &m.kernel} {
 		f.close()
 	}
 }
@@ -172,12 +176,12 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 	if m.v2 {
 		keys = statV2
 	}
-	var least, low int64
+	var least, low, kernel int64
 	err := m.stat.tableWith(statHuge, keys, stat[:])
 	for _, own := range [...]struct {
 		*file
 		n *int64
-	}{{&m.swapped, &stat[statSwapped]}, {&m.min, &least}, {&m.low, &low}} {
+	}{{&m.swapped, &stat[statSwapped]}, {&m.min, &least}, {&m.low, &low}, {&m.kernel, &kernel}} {
 		if err == nil && own.path != "" {
 			err = own.numbers(own.n)
 		}
@@ -196,7 +200,7 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 	m.last = Usage{
 		Used: grant.Bytes(used), Anonymous: grant.Bytes(anonymous), ActiveCache: grant.Bytes(stat[statActive]),
 		Charged: grant.Bytes(charged), Moving: grant.Bytes(max(later-charged, charged-later)), Huge: grant.Bytes(min(anonymous, stat[statHuge]+stat[statSharedHuge])),
-		Shared: grant.Bytes(min(anonymous, stat[statShmem])), Clean: grant.Bytes(clean),
+		Shared: grant.Bytes(min(anonymous, stat[statShmem])), Clean: grant.Bytes(clean), Kernel: grant.Bytes(kernel),
 		Dirty:  grant.Bytes(min(used-anonymous, stat[statDirty]+stat[statWriteback])),
 		Mapped: grant.Bytes(max(0, stat[statMapped]-stat[statShmem])), Refaulted: grant.Bytes(stat[statRefaulted] * int64(os.Getpagesize())),
 		Sockets: grant.Bytes(beside + stat[statSockets]), Swapped: grant.Bytes(stat[statSwapped]), Min: grant.Bytes(least), Low: grant.Bytes(low),

@@ -35,8 +35,9 @@ type enforcer struct {
 	repairs  atomic.Uint64
 
 	// These are as of the last sample.
-	unheld  grant.Bytes // Charged to batch, and held by no container.
-	outlook outlook
+	droppable droppable
+	unheld    grant.Bytes // Charged to batch, and held by no container.
+	outlook   outlook
 }
 
 // newEnforcer takes the path of sublet-keeper.
@@ -138,6 +139,10 @@ func (e *enforcer) sample(s *host.Sample, found *Findings) error {
 	unheld, stray := e.table.Measure(s.At, &e.gauge.last.batch, e.gauge.batch.live.Memory)
 	e.unheld, s.BatchMemory, s.OtherMemory = unheld, s.BatchMemory-stray, s.OtherMemory+stray
 	s.StrayMemory = stray
+	if !found.Floor.CountsActiveCache { // A kubelet would evict a service for such cache, sooner than the kernel would drop it.
+		claim, _ := e.table.Claim()
+		e.droppable.excuse(s, claim, e.gauge.services.list, &e.gauge.last)
+	}
 	e.outlook = outlookOf(s, &e.gauge.last)
 	e.rivals.Store(&rivals{e.scope.Parent, found.Services, s.Capacity.Memory})
 	return nil

@@ -159,6 +159,7 @@ func (g *gauge) readMemory(t *totals, slack grant.Bytes) (err error) {
 			break
 		}
 	}
+	t.node.Used -= min(namesBeside(&t.node, &before), namesBeside(&t.node, &t.batch))
 	// The node was read while batch held something between the two. The rest has moved only as far as that can't explain.
 	least, most := t.node.Used-max(before.Used, t.batch.Used), t.node.Used-min(before.Used, t.batch.Used)
 	churn := before.Churn(&t.batch)

@@ -16,6 +16,8 @@ const (
 	stillMissing = time.Second
 	// staysHot is how long cache that was read back counts as hot, wherever the kernel lists it.
 	staysHot = time.Minute
+	// missed is how much a service reads back in that time, for all of its hot cache to be taken as needed.
+	missed = 16 * grant.MiB
 )
 
 // workingSet works out what a service really uses. The kernel's active list alone won't do: a service whose pages are
@@ -23,6 +25,9 @@ const (
 type workingSet struct {
 	used   grant.Bytes // What the machine's own reading counts of it.
 	active grant.Bytes // Its active cache that is counted besides.
+	dirty  grant.Bytes // The part of used that is file cache.
+	// droppable is the part of its count that the kernel could drop, with no sign that the service would miss it.
+	droppable grant.Bytes
 
 	at                mono.Time
 	refaulted         grant.Bytes // The counter then.
@@ -39,10 +44,16 @@ func (w *workingSet) count(now mono.Time, u *cgroup.Usage, request grant.Bytes) 
 		w.readBack = min(w.readBack*math.Exp(-span/float64(staysHot))+fresh, float64(request))
 	}
 	w.at, w.refaulted = now, u.Refaulted
-	hot := min(u.Clean, max(u.ActiveCache, u.Mapped)+grant.Bytes(w.readBack))
-	wanted := max(u.Used+hot+grant.Bytes(w.missing), min(u.Charged, u.Low)) + u.Swapped
-	// The kernel gives up nothing under memory.min, whatever was requested.
-	memory := max(u.Used, min(u.Charged, u.Min), min(wanted, request))
-	w.used, w.active = u.Used, min(u.ActiveCache, memory-u.Used)
+	used := u.Used - namesIn(u)
+	with := func(used, hot grant.Bytes) grant.Bytes {
+		wanted := max(used+min(u.Clean, hot+grant.Bytes(w.readBack))+grant.Bytes(w.missing), min(u.Charged, u.Low)) + u.Swapped
+		// The kernel gives up nothing under memory.min, whatever was requested.
+		return max(used, min(u.Charged, u.Min), min(wanted, request))
+	}
+	memory := with(used, max(u.ActiveCache, u.Mapped))
+	w.used, w.dirty, w.active, w.droppable = used, u.Dirty, min(u.ActiveCache, memory-used), 0
+	if w.readBack < float64(missed) {
+		w.droppable = memory - with(used-u.Dirty, u.Mapped)
+	}
 	return memory
 }

@@ -212,7 +212,7 @@ func freeLazily(amount string, reuse bool) error {
 func miss(count string) error {
 	n, err := strconv.Atoi(count)
 	for i := range n {
-		_ = unix.Access(fmt.Sprintf("%s/%0200d", os.TempDir(), i), unix.F_OK) // A long name takes more of the kernel's memory.
+		_ = unix.Access(fmt.Sprintf("%s/%d-%0200d", os.TempDir(), os.Getpid(), i), unix.F_OK) // A long name takes more of the kernel's memory.
 	}
 	return err
 }

@@ -1,0 +1,40 @@
+# Lending the network
+
+A task that filled a link of 100 Mbit/s took a service's requests over target from 8% to 99%. The service had bandwidth enough. Its packets waited in the queue that batch's TCP kept full.
+
+| Option | Why, or why not |
+| --- | --- |
+| HTB or a priority qdisc on the uplink | It takes over the node's root qdisc, and needs the link's speed, which a virtual machine is not told. It does nothing for a queue beyond the node |
+| `tcp_lp` for the gateway's sockets | It is a module that many kernels lack, and each connection keeps its own least window |
+| Backing off when a probe is slow | Most services have none, and a probe can't tell the network from the CPU |
+| One pace for all of batch | One slow destination would hold back uploads to all others |
+| **A pace for each destination, which falls when a queue shows** | Kept. It is in the gateway, so it goes on without an agent |
+
+## Figures
+
+`go test ./internal/node/network/egress -run '^$' -bench . -benchtime 25x`, as root: three network namespaces, with TBF on the router and BBR at the sender. One run each, of about 3 s, the start included.
+The unpaced column is from an earlier run, on busier cores. Times are of a service's reply of 4 KiB.
+
+| Link, and batch's connections | Unpaced: Mbit/s | p50, p99 ms | Paced: Mbit/s | p50, p99 ms |
+| --- | --- | --- | --- | --- |
+| 100 Mbit/s, one | 93 | 4, 19 | 84 | 0.9, 7 |
+| 32 to one host | 97 | 101, 949 | 86 | 1.5, 17 |
+| 32 hosts | 97 | 100, 915 | 84 | 1.6, 9 |
+| Four, and a link that drops with no queue | 77 | 0.1, 225 | **50** | 0.1, 13 |
+| 10 Mbit/s, four | 9.4 | 107, 545 | **6.4** | 4.7, 21 |
+| 2 Gbit/s, eight | 1,910 | 14, 21 | 1,743 | 0.4, 5 |
+| Unshaped | 22,700 | | 19,500 | |
+
+A service that wants the whole link has nine tenths of it after 0.2 s, and batch has half again 0.5 s after that ends. Through a real agent and gateway, four uploads kept a queue of 359 ms without pacing, and keep under 12.
+Long round trips were tried only in a fluid model, since this kernel has no netem.
+
+## What failed
+
+- **Halving at each late probe** fell to the floor while one queue drained, and came back too slowly: 1 to 11 Mbit/s of 100. The pace now remembers where the queue began.
+- **Taking a late acknowledgement for a queue** (056a8442) looked good until the receiver was a busy program, whose kernel acknowledges only as it reads. With 10 and 30 ms between reads, an upload fell from 2,900 and 1,100 Mbit/s to 94 and 17.
+  The smoothed round trip has the same fault. But an acknowledgement covers all that has arrived, so one that leaves out old bytes proves a queue. A probe trickles single bytes for it to leave out. Those uploads now reach 3,500 and 970.
+- **Speeding up whenever no queue was proved** gave a p99 of 75 ms with 32 connections. It now takes proof that there is none.
+
+## Left
+
+Only the gateway paces. Pods that the kubelet runs, `network: host`, the agent's copies of output, and all downloads do not yield. A queue that other machines cause slows batch too, down to 1 Mbit/s.

@@ -63,7 +63,6 @@ func (n *realTimeNode) await(what string, policy uint32) {
 }
 
 func TestAServiceIsRealTimeOnlyWhileAgentAndKeeperRun(t *testing.T) {
-	t.Parallel()
 	n := newRealTimeNode(t, 0.1)
 	keeper := n.keeper(0)
 	if plain, above := classOf(n.plainPID), classOf(keeper); plain.Policy != unix.SCHED_NORMAL || above.Priority != 2 {

@@ -8,6 +8,8 @@ when it is first touched, and takes free ones back within seconds. Such a touch 
 
 ## Who makes pages huge
 
+Most heaps now [start huge](huge-from-birth.md), and the sweeper takes the rest.
+
 A sparse program maps 1 GiB and touches one page in sixteen, under a limit of 256 MiB.
 
 | Option | Its peak, MiB | Its end | Kept |
@@ -144,3 +146,16 @@ PostgreSQL with 3 GiB in the page cache, on 7 cores and 12 GiB beside sorts of 4
 Alone it had 4.0 and 5.1, and under 842e5b7 14 and 63. But no sort finished: where services request all memory, the envelope stopped each at 3.5 GiB, though it was all huge.
 
 Under the growth rule of 604375d, three sorts finished and none was killed. The p99 was 3.4 and 7.2 ms, against 2.8 and 4.2 alone, with no spell.
+
+## Sweeping only what pays
+
+Sweeps took 0.027 of the idle CPU, and containers sat paused for them. `-bench 'Sweep$'` in `internal/node/linux` sweeps a heap on 3 cores that other batch fills. Its host was cold, and ranges are over two or three runs.
+
+| Change | Measured | Kept |
+| --- | --- | --- |
+| [Heaps that start huge](huge-from-birth.md) | Most of the gain: see there | Yes |
+| Four times the weight for the sweeper of a paused container | The pause fell from 6.7-7.8 s a GiB to 3.7-4.3, at the same 3.1-3.8 core-seconds | Yes |
+| Three blocks at once for a running container; no reading of page flags | Lost in the host's noise: 0.8-3.3 and 1.2-3.7 core-seconds a GiB, against 2.0-2.6. A sweeper waits for its share of the CPU, and not in gaps between its jobs | No |
+| While the node has half of its room left, a container's sweeps may take a twentieth of its own CPU time, as the sweeper measures it | Not measured by itself | Yes |
+| Sweep the containers with the most small pages, and not the largest requests, which are now mostly huge | Simulated `rush` on 40 nodes killed 106 and 130 for memory, against 115 and 134, and finished 1-2% fewer tasks | Yes |
+| Go on sweeping running containers until one is down to a third of its request. Two thirds had stopped that, and is usual under overcommit | Not measured by itself | Yes |

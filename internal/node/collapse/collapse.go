@@ -73,14 +73,22 @@ type Range struct{ Start, End uintptr }
 type Result struct {
 	Tally
 	Next Cursor
+	CPU  time.Duration // What it took. Only [Serve] sets it.
 }
 
 // Serve does the jobs that it reads, until its input ends.
 func Serve(in io.Reader, out io.Writer) {
 	jobs, results := json.NewDecoder(in), json.NewEncoder(out)
-	for {
+	for spent := time.Duration(0); ; {
 		var job Job
-		if jobs.Decode(&job) != nil || results.Encode(job.Do()) != nil {
+		if jobs.Decode(&job) != nil {
+			return
+		}
+		result := job.Do()
+		var clock unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &clock) // Every kernel has that clock.
+		result.CPU, spent = time.Duration(clock.Nano())-spent, time.Duration(clock.Nano())
+		if results.Encode(result) != nil {
 			return
 		}
 	}

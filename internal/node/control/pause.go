@@ -18,7 +18,8 @@ import (
 const handover = time.Second
 
 // squeezedAt is how much of a minute some container may be denied, before sweepers work only for those that are paused.
-const squeezedAt = 20 * time.Second
+// It is then down to a third of its request. Less than that is usual where CPU is overcommitted.
+const squeezedAt = 40 * time.Second
 
 // jitter is how much a container at its High may grow unpaused. One that has stopped growing there runs on.
 const jitter = blur / 2

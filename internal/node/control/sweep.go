@@ -19,6 +19,8 @@ const (
 	verdictLasts = 30 * time.Second
 	// mostFailures is how many sweepers in a row may die on one container. The keeper kills them if the agent is late.
 	mostFailures = 5
+	// pausedWeight is how many times its container's weight a sweeper has while that waits for it. The sweep costs the same either way.
+	pausedWeight = 4
 )
 
 // sweep is the collapsing of one container's memory. The container's lock guards it.
@@ -31,6 +33,8 @@ type sweep struct {
 	pass            collapse.Tally    // What that has met so far.
 	began           grant.Bytes       // The container's small pages when that began.
 
+	largest largest
+
 	// These are of the last pass that found nothing to collapse.
 	doneAt   mono.Time
 	left     grant.Bytes
@@ -42,6 +46,7 @@ func small(k *host.Container) grant.Bytes { return k.Memory - k.Huge - k.Dirty }
 
 func (c *Container) keepSweepingLocked(all *collapse.Sweepers, now mono.Time, wanted bool) {
 	s, k := &c.sweep, &c.state
+	c.followLargestLocked(now)
 	s.left = min(s.left, small(k))
 	k.Collapsed = !collapse.Supported() || small(k) <= blur || s.doneAt != 0 && now.Sub(s.doneAt) < verdictLasts && small(k) <= s.left+blur
 	k.StaysSmall = k.Collapsed && s.inherent
@@ -65,7 +70,7 @@ func (c *Container) sweepOnce(all *collapse.Sweepers) (more bool) {
 	job := collapse.Job{Group: c.Group, Request: c.Request.Memory, From: s.next}
 	weight := c.Request.CPU
 	if c.state.Paused {
-		job.AtOnce = collapse.MostAtOnce
+		job.AtOnce, weight = collapse.MostAtOnce, pausedWeight*max(weight, grant.Core)
 	} else { // The container needs most of its share itself.
 		weight /= 2
 	}
@@ -92,7 +97,7 @@ func (c *Container) sweepOnce(all *collapse.Sweepers) (more bool) {
 		all.GiveBack(by, err == nil)
 	}
 	if s.by = nil; wanted {
-		s.next = result.Next
+		s.next, c.state.Swept = result.Next, c.state.Swept+result.CPU
 		s.pass.Add(&result.Tally)
 	}
 	if s.failures++; err == nil {

@@ -167,6 +167,9 @@ type Container struct {
 	Inodes   grant.Bytes   // The part that the kernel holds for small files in its /dev/shm. That is by far the slowest to free.
 	// WaitingSince is when it began to get under a third of its CPU request, and zero while it gets that. See [WaitingSince].
 	WaitingSince mono.Time
+	// LargestShare is the most of its small pages that one process holds. Processes free theirs side by side. Zero means that it is not known.
+	LargestShare float64
+	Swept        time.Duration // The CPU time that making its memory huge has taken so far.
 	// Collapsed says that the last pass over its memory left nothing that can be made huge, and that it has not grown since.
 	Collapsed bool
 	// StaysSmall says that the cause of what that pass left small lies with the program, and not with this machine.

@@ -14,6 +14,9 @@ const (
 	// needed is the part of the budget that batch must cost to free, for running containers to be collapsed. A collapse copies
 	// every page, out of batch's own CPU.
 	needed = 0.15
+	// While the node has room to spare, collapsing a container may take one part in so many of the CPU time that it has used itself.
+	// A collapse costs from 0.6 to 5 core-seconds a GiB, by the machine, and most containers end before their pages matter.
+	affordable = 20
 )
 
 // collapser decides whose memory is made huge. Its fields are kept only for their memory.
@@ -25,16 +28,17 @@ type collapser struct {
 // step fills in d's collapses.
 func (c *collapser) step(containers []host.Container, n *reclaim.Node, d *Decision) {
 	c.limits, c.waiting = c.limits[:0], c.waiting[:0]
+	short := d.Outlook.Room.Huge < d.Outlook.HugePages/2
 	for i := range containers {
 		switch k := &containers[i]; {
 		case k.Collapsed || d.Evicting(k):
 		case k.Paused:
 			c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, Collapse: true})
-		case n.Cost > needed*n.Budget:
+		case n.Cost > needed*n.Budget && (short || k.Swept < k.CPU/affordable):
 			c.waiting = append(c.waiting, k)
 		}
 	}
-	slices.SortStableFunc(c.waiting, func(a, b *host.Container) int { return cmp.Compare(b.Request.Memory, a.Request.Memory) })
+	slices.SortStableFunc(c.waiting, func(a, b *host.Container) int { return cmp.Compare(reclaim.PagesOf(b).Small, reclaim.PagesOf(a).Small) })
 	for _, k := range c.waiting[:min(len(c.waiting), together)] {
 		c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, Collapse: true})
 	}

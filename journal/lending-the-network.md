@@ -12,7 +12,7 @@ A task that filled a link of 100 Mbit/s took a service's requests over target fr
 
 ## Figures
 
-`go test ./internal/node/network/egress -run '^$' -bench . -benchtime 25x`, as root: three network namespaces, with TBF on the router and BBR at the sender. One run each, of about 3 s, the start included.
+`go test ./internal/base/egress -run '^$' -bench . -benchtime 25x`, as root: three network namespaces, with TBF on the router and BBR at the sender. One run each, of about 3 s, the start included.
 The unpaced column is from an earlier run, on busier cores. Times are of a service's reply of 4 KiB.
 
 | Link, and batch's connections | Unpaced: Mbit/s | p50, p99 ms | Paced: Mbit/s | p50, p99 ms |
@@ -37,4 +37,4 @@ Long round trips were tried only in a fluid model, since this kernel has no nete
 
 ## Left
 
-Only the gateway paces. Pods that the kubelet runs, `network: host`, the agent's copies of output, and all downloads do not yield. A queue that other machines cause slows batch too, down to 1 Mbit/s.
+Only the gateway and the client of S3 pace. Pods that the kubelet runs, `network: host`, other copies of output, and all downloads do not yield. A queue that other machines cause slows batch too, down to 1 Mbit/s.

@@ -11,7 +11,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 
-	"sublet.example/sublet/internal/node/network/egress"
+	"sublet.example/sublet/internal/base/egress"
 )
 
 // The kernel signals no acknowledgement, so a flow that owes bytes looks for one, at first soon and then less often.

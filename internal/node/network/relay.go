@@ -27,7 +27,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 	"gvisor.dev/gvisor/pkg/waiter"
 
-	"sublet.example/sublet/internal/node/network/egress"
+	"sublet.example/sublet/internal/base/egress"
 )
 
 // The bounds on one container.

@@ -19,6 +19,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"golang.org/x/sync/errgroup"
 
+	"sublet.example/sublet/internal/base/egress"
 	"sublet.example/sublet/internal/base/store"
 )
 
@@ -67,7 +68,8 @@ func openS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 		if err != nil {
 			return nil, err
 		}
-		network.ResponseHeaderTimeout, transport = 0, network // The watch bounds silence.
+		network.DialContext = egress.Yielding(network.DialContext) // What a node uploads is batch's.
+		network.ResponseHeaderTimeout, transport = 0, network      // The watch bounds silence.
 	}
 	connect := func(tries int) (*minio.Core, error) {
 		return minio.NewCore(endpoint.Host, &minio.Options{

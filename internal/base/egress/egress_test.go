@@ -172,13 +172,14 @@ func TestWhatIsPacedArrivesWholeAndInOrder(t *testing.T) {
 	defer all.Wait()
 	for range 4 {
 		near, far := l.connect(t.Context(), 0)
+		paced := must(Yielding(func(context.Context, string, string) (net.Conn, error) { return near, nil })(t.Context(), "tcp", ""))
 		sent := make([]byte, 256<<10)
 		must(rand.Read(sent))
 		all.Go(func() {
-			if n, err := l.pacer.Pace(t.Context(), near).Write(sent); n != len(sent) || err != nil {
+			if n, err := paced.Write(sent); n != len(sent) || err != nil {
 				t.Errorf("it wrote %d bytes: %v", n, err)
 			}
-			_ = near.CloseWrite()
+			_ = paced.(*conn).Conn.(*net.TCPConn).CloseWrite()
 		})
 		all.Go(func() {
 			if !bytes.Equal(must(io.ReadAll(far)), sent) {

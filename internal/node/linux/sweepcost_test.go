@@ -55,7 +55,7 @@ print("ready", flush=True), time.sleep(1e6)`
 				if err := os.WriteFile(more, nil, 0o644); err != nil {
 					b.Fatal(err)
 				}
-				defer os.Remove(more) //nolint:errcheck // Its folder goes too.
+				defer os.Remove(more)
 				r.await("a", "is paused", paused)
 			}
 			limits.Collapse = true

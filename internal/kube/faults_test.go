@@ -42,11 +42,15 @@ func (r *rig) runAdapterBehind(gate *netfault.Gate) {
 	kubetest.Must(r.t, err)
 	api, err := kubeapi.New(r.account)
 	kubetest.Must(r.t, err)
-	a, err := adapter.New(adapter.Options{
-		Client:     client.Options{Pool: "default", Brokers: r.sublet.Brokers, TLS: r.sublet.TLS(pki.Scheduler, "far", "default"), Dial: gate.Dial},
-		Kubernetes: api, Logs: logs, Advertise: netip.MustParseAddrPort(logs.Addr().String()),
-		LogsTLS: adapter.LogsTLS{ClientCAs: x509.NewCertPool()}, Logger: slog.New(slog.DiscardHandler),
+	r.runBehind(gate, adapter.Options{
+		Kubernetes: api, Logs: logs, Advertise: netip.MustParseAddrPort(logs.Addr().String()), LogsTLS: adapter.LogsTLS{ClientCAs: x509.NewCertPool()},
 	})
+}
+
+func (r *rig) runBehind(gate *netfault.Gate, options adapter.Options) *adapter.Adapter {
+	options.Client = client.Options{Pool: "default", Brokers: r.sublet.Brokers, TLS: r.sublet.TLS(pki.Scheduler, "far", "default"), Dial: gate.Dial}
+	options.Logger = slog.New(slog.DiscardHandler)
+	a, err := adapter.New(options)
 	kubetest.Must(r.t, err)
 	done := make(chan error, 1)
 	go func() { done <- a.Run(r.t.Context()) }()
@@ -54,6 +58,7 @@ func (r *rig) runAdapterBehind(gate *netfault.Gate) {
 		gate.Set(netfault.Conditions{})
 		kubetest.Must(r.t, <-done)
 	})
+	return a
 }
 
 // accountBehind returns a kubeconfig of the adapter's that leads to the API server through a gate.

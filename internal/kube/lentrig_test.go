@@ -5,6 +5,8 @@ package kube_test
 import (
 	"cmp"
 	"fmt"
+	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,6 +29,7 @@ import (
 	"sublet.example/sublet/internal/kube/lentpod"
 	"sublet.example/sublet/internal/lab/judge/history"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
+	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/internal/pki"
 )
@@ -44,11 +47,11 @@ type lentRig struct {
 // lendingFleet has steady nodes, and others whose services take nearly all of their memory at some time.
 func lendingFleet(steady, surging int, surgeAt time.Duration) string {
 	const group = `
-  - {name: %s, nodes: %d, cpu: 32, memory: 128Gi, services: [{name: %[1]s, replicas: 3, cpu_request: 10.5, memory_request: 42Gi,
+  - {name: %s, nodes: %d, cpu: 32, memory: 128Gi, services: [{name: %[1]s, replicas: 3, cpu_request: 10.5, memory_request: 43600Mi,
      p99_target: 40ms, cpu: {points: [[0s, 0.3]]}, memory: {points: [[0s, 0.45]%[3]s]}}]}`
 	text := "name: lending\nduration: 1h\nfleet:" + fmt.Sprintf(group, "search", steady, "")
 	if surging > 0 {
-		text += fmt.Sprintf(group, "checkout", surging, fmt.Sprintf(", [%v, 0.45], [%v, 0.98]", surgeAt, surgeAt+3*time.Second))
+		text += fmt.Sprintf(group, "checkout", surging, fmt.Sprintf(", [%v, 0.45], [%v, 0.995]", surgeAt, surgeAt+3*time.Second))
 	}
 	return text + "\nbatch: {threads_per_core: 0, sweep_cost: 0.6, per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1s, sigma: 0, max: 1s}]}\n"
 }
@@ -115,6 +118,17 @@ func (r *lentRig) startAdapter(more ...string) *kubetest.Process {
 	}, r.Flags, more)...)
 }
 
+// runAdapterBehind runs an adapter in this process, with a gate between it and the brokers.
+func (r *lentRig) runAdapterBehind(gate *netfault.Gate) *adapter.Adapter {
+	listener, err := net.Listen("tcp", r.Address)
+	kubetest.Must(r.t, err)
+	api, err := kubeapi.New(r.Lending.Kubeconfig)
+	kubetest.Must(r.t, err)
+	return r.runBehind(gate, adapter.Options{
+		Kubernetes: api, NoVirtualNode: true, Lent: &adapter.LentOptions{Listener: listener, Advertise: netip.MustParseAddrPort(r.Address), Certs: r.Certs},
+	})
+}
+
 // operate runs the sublet command as an operator.
 func (r *lentRig) operate(input string, args ...string) string {
 	r.t.Helper()
@@ -169,6 +183,11 @@ func (r *lentRig) expectUntouched(names ...string) {
 func (r *lentRig) clear() {
 	r.t.Helper()
 	r.Kubectl("delete", "pods", "--all-namespaces", "--selector", lentpod.Label+"=true")
+	r.awaitEmpty()
+}
+
+func (r *lentRig) awaitEmpty() {
+	r.t.Helper()
 	kubetest.Await(r.t, "every admission to end", func() bool {
 		r.machines.mu.Lock()
 		defer r.machines.mu.Unlock()
@@ -255,7 +274,13 @@ func (k *kubelets) Listed(pods []*corev1.Pod) {
 	}
 }
 
-func (k *kubelets) Deleted(*corev1.Pod) {}
+// Deleted keeps the last version too, since a pod that is not bound goes at once.
+func (k *kubelets) Deleted(pod *corev1.Pod) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	pod.DeletionTimestamp = cmp.Or(pod.DeletionTimestamp, new(metav1.Now()))
+	k.byName[pod.Name] = append(k.byName[pod.Name], pod)
+}
 
 func (k *kubelets) Changed(pod *corev1.Pod) {
 	was := k.last(pod.Name)

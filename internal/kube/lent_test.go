@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	certutil "k8s.io/client-go/util/cert"
@@ -367,4 +368,24 @@ func (r *lentRig) webhookDown() {
 		r.t.Errorf("a pod that opted out requests %s", got)
 	}
 	r.expectRefused(lentPod("batch", "10Mi", "", ""), "failed calling webhook", "create", "-f", "-")
+}
+
+func TestLentPodsOfTwoClustersShareBrokersAndOnePoolHasAVirtualNodeToo(t *testing.T) {
+	t.Parallel()
+	east := newLentRig(t, lendingFleet(1, 1, 50*time.Minute), 1)
+	west := newLentCluster(t, east.admissions, "pool=west")
+	west.sublet = east.sublet
+	east.operate("pools: [{name: west, match: {group: checkout}}, {name: default, cap: {memory: 400Mi}}]", "policy", "set", "-")
+	east.awaitActive(east.startAdapter("--no-virtual-node=false", "--listen=127.0.0.1:0", "--kubeconfig", east.Cluster.Kubeconfig))
+	west.awaitActive(west.startAdapter("--pool=west"))
+	for want, r := range map[string]*lentRig{"search-0": east, "checkout-0": west} {
+		r.Apply(lentPod("same", large, "", ""))
+		if node := r.awaitRunning("same"); node != want {
+			t.Errorf("the pod of the pool of %s went to %s", want, node)
+		}
+	}
+	east.Apply(strings.Replace(lentPod("virtual", large, "", "schedulerName: sublet,"), "image: work,", "image: work:1, args: [--run-ms=1],", 1))
+	east.awaitDescribed("pod/virtual", "WaitingForCapacity")
+	east.Kubectl("delete", "pod/same")
+	east.AwaitValue("pod/virtual", phase, "Succeeded")
 }

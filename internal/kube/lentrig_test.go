@@ -58,20 +58,26 @@ func lendingFleet(steady, surging int, surgeAt time.Duration) string {
 
 // newLentRig has no adapter yet. The namespace default is lent.
 func newLentRig(t *testing.T, fleet string, brokers int) *lentRig {
-	kubetest.Need(t, "helm", "kube-scheduler")
-	r := &lentRig{rig: &rig{Cluster: kubetest.New(t), t: t, machines: newMachines()}}
-	kubetest.Must(t, build())
-	r.StartControllers("--controllers=*,-node-lifecycle-controller,-ttl-controller")
-	r.Lending = r.InstallLending()
-	r.Kubectl("label", "namespace", "default", lentpod.Label+"=true")
 	s, err := scenario.Parse("fleet.yaml", []byte(fleet))
 	kubetest.Must(t, err)
+	a := &admissions{machines: newMachines(), t: t, nodes: make([]nodeRecord, s.Size()), byID: map[container.ID]admission{}}
 	for _, n := range s.Nodes() {
-		r.nodes = append(r.nodes, n.Name)
+		a.names = append(a.names, n.Name)
 	}
+	r := newLentCluster(t, a)
+	r.sublet = benchtest.Start(t, benchtest.Options{Brokers: brokers, Scenario: fleet, TakesPods: true, History: a})
+	return r
+}
+
+// newLentCluster is Kubernetes alone, with a Node for each machine.
+func newLentCluster(t *testing.T, a *admissions, values ...string) *lentRig {
+	kubetest.Need(t, "helm", "kube-scheduler")
+	r := &lentRig{rig: &rig{Cluster: kubetest.New(t), t: t, machines: a.machines}, admissions: a, nodes: a.names}
+	kubetest.Must(t, build())
+	r.StartControllers("--controllers=*,-node-lifecycle-controller,-ttl-controller")
+	r.Lending = r.InstallLending(values...)
+	r.Kubectl("label", "namespace", "default", lentpod.Label+"=true")
 	r.makeNodes()
-	r.admissions = &admissions{machines: r.machines, t: t, names: r.nodes, nodes: make([]nodeRecord, len(r.nodes)), byID: map[container.ID]admission{}}
-	r.sublet = benchtest.Start(t, benchtest.Options{Brokers: brokers, Scenario: fleet, TakesPods: true, History: r.admissions})
 	r.kubelets = startKubelets(r)
 	return r
 }
@@ -114,7 +120,7 @@ func (r *lentRig) makeNodes() {
 // startAdapter runs the real program, with no more rights than the chart gives.
 func (r *lentRig) startAdapter(more ...string) *kubetest.Process {
 	return kubetest.Start(r.t, filepath.Join(programs(), "sublet"), slices.Concat([]string{
-		"kube", "--certs", r.sublet.CA.Folder(pki.Scheduler, "kube", "default"), "--brokers", strings.Join(r.sublet.Brokers, ","),
+		"kube", "--certs", r.sublet.CA.Folder(pki.Scheduler, "kube", pki.AnyPool), "--brokers", strings.Join(r.sublet.Brokers, ","),
 	}, r.Flags, more)...)
 }
 

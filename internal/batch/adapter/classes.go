@@ -14,6 +14,7 @@ import (
 
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/internal/batch/placement"
+	"sublet.example/sublet/internal/kube/lentpod"
 	"sublet.example/sublet/mono"
 )
 
@@ -30,6 +31,10 @@ type machine struct {
 	slots  int           // For lent pods.
 	pods   int           // Those with an offer or an admission.
 }
+
+// realName and realNode return a node's name in Kubernetes.
+func realName(n *session.Node) string { return lentpod.NodeOf(n.Grant.Node) }
+func (f *fate) realNode() string      { return lentpod.NodeOf(f.node) }
 
 // outline returns as much of a Node as decides which pods may use it.
 func outline(node *corev1.Node) *corev1.Node {
@@ -53,7 +58,7 @@ func (c *core) machine(name string) *machine {
 }
 
 // seenLender takes the grant of a node that takes pods.
-func (c *core) seenLender(n *session.Node) { c.machine(n.Grant.Node).lender = n }
+func (c *core) seenLender(n *session.Node) { c.machine(realName(n)).lender = n }
 
 // seenNode takes the outline of a Node, or nil if it is deleted.
 func (c *core) seenNode(name string, object *corev1.Node) {
@@ -140,11 +145,11 @@ func (c *core) newClass(w wishes) *class {
 	k, affinity, tolerations := &class{key: w.key}, nodeaffinity.GetRequiredNodeAffinity(w.pod), w.pod.Spec.Tolerations
 	bars := func(t *corev1.Taint) bool { return t.Effect != corev1.TaintEffectPreferNoSchedule }
 	k.filter = func(n *session.Node) bool {
-		m, failed := c.machines[n.Grant.Node], n.Index < len(k.passed) && !k.passed[n.Index]
+		m, failed := c.machines[realName(n)], n.Index < len(k.passed) && !k.passed[n.Index]
 		return !failed && m != nil && m.pods < m.slots && k.suits(n)
 	}
 	k.suits = func(n *session.Node) bool {
-		m := c.machines[n.Grant.Node]
+		m := c.machines[realName(n)]
 		if !n.Grant.TakesPods || m == nil || m.object == nil {
 			return false
 		}

@@ -304,7 +304,7 @@ func (c *core) stop(p *pod) {
 	switch l := p.lent; {
 	case l == nil || l.boundTo == "":
 	case p.wanted: // Its kubelet gives it its grace.
-		due = l.boundTo != p.node
+		due = l.boundTo != p.realNode()
 	case !l.lingered: // Its node is about to say that it has exited, which the ledger should show in place of a stop.
 		due = false
 		c.remind(c.now, p)

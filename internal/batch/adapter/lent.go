@@ -182,7 +182,7 @@ func (c *core) planOf(now mono.Time, id uid) (plan, bool) {
 	case f.stage == running: // It still has its gate only after a restore of etcd.
 		next.ungate, next.bind, next.inherited = true, l.group == nil || l.group.state == started, p.attempts == 0
 	case f.stage == offered && !p.turn.held:
-		next.ungate, next.nominate, next.nominee = true, !p.turn.chosen, p.turn.node.Grant.Node
+		next.ungate, next.nominate, next.nominee = true, !p.turn.chosen, realName(p.turn.node)
 	case f.stage != starting: // The scheduler keeps a slot for each nominee. It is also what shows why a pod can't be honoured.
 		next.ungate, next.nominate = l.Lent == nil, true
 	}

@@ -15,6 +15,7 @@ import (
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/kube/lentpod"
 	"sublet.example/sublet/internal/kube/podspec"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
@@ -33,7 +34,7 @@ type lentPool struct {
 func newLentPool(t *testing.T, sizes ...float64) *lentPool {
 	w := &lentPool{world: newWorld(t, 0)}
 	for i, size := range sizes {
-		w.nodes = append(w.nodes, &session.Node{Index: i, Grant: grant.Grant{Node: fmt.Sprint(i), TakesPods: true, Target: testSpec.Request.Scale(size)}})
+		w.nodes = append(w.nodes, &session.Node{Index: i, Grant: grant.Grant{Node: lentpod.InPool(fmt.Sprint(i), "west"), TakesPods: true, Target: testSpec.Request.Scale(size)}})
 	}
 	w.core.allSeen(w.cursor(0))
 	w.introduce()
@@ -45,7 +46,7 @@ func (w *lentPool) introduce() {
 	w.core.tell = func(n notice) { w.notices = append(w.notices, n) }
 	for _, n := range w.nodes {
 		w.core.changed(w.now, n)
-		w.core.seenNode(n.Grant.Node, roomyNode)
+		w.core.seenNode(realName(n), roomyNode)
 	}
 }
 
@@ -154,7 +155,7 @@ func TestALentPodIsBoundOnlyOnceItsNodeHasAdmittedIt(t *testing.T) {
 	answers = w.schedule("a")
 	w.answerFor("a", 0)
 	w.expectBound("a")
-	if w.update("a", func(f *lentFacts) { f.boundTo = "1" }); w.planOf("a").node != "1" || !slices.Equal(*answers, []error{nil}) {
+	if w.update("a", func(f *lentFacts) { f.boundTo = "1" }); w.planOf("a").node != "1_west" || !slices.Equal(*answers, []error{nil}) {
 		t.Errorf("it is on node %q, and the scheduler heard %v", w.planOf("a").node, *answers)
 	}
 }

@@ -125,7 +125,7 @@ func (w *lentModel) write(id uid, p *modelPod) {
 		if state := w.records[next.container].State; state != container.Running && state != container.Ended || w.nodeOf[next.container].Grant.Node != next.node {
 			w.t.Fatalf("%s is bound to node %q, and its admission is %v", id, next.node, state)
 		}
-		later(func() { p.boundTo = next.node })
+		later(func() { p.boundTo = next.realNode() })
 	}
 }
 
@@ -136,7 +136,7 @@ func (w *lentModel) runScheduler(id uid, p *modelPod) {
 	var passed []string
 	for _, n := range w.nodes {
 		if w.calm || w.rng.IntN(4) > 0 {
-			passed = append(passed, n.Grant.Node)
+			passed = append(passed, realName(n))
 		}
 	}
 	var node string

@@ -95,7 +95,7 @@ func (t *term) bindLent(ctx context.Context, o *object, next plan) error {
 	if err := t.node.look(ctx); err != nil {
 		return err
 	}
-	return t.wrote(o, t.api.Bind(ctx, o.Pod, next.node, map[string]string{lentpod.ContainerAnnotation: string(next.container)}))
+	return t.wrote(o, t.api.Bind(ctx, o.Pod, next.realNode(), map[string]string{lentpod.ContainerAnnotation: string(next.container)}))
 }
 
 // report makes a lent pod show its end, one write at a time. The end is confirmed only once the watch has shown the deletion.

@@ -83,13 +83,13 @@ func (c *core) choose(now mono.Time, l ledger, id uid, nominee string, passed []
 	}
 	p := c.pods[id]
 	switch {
-	case p.stage.live() && slices.Contains(passed, p.node):
-		return p.node, nil
+	case p.stage.live() && slices.Contains(passed, p.realNode()):
+		return p.realNode(), nil
 	case p.stage.live() || p.stage.final():
 		return "", errNotWaiting
-	case p.stage == offered && c.lines.canKeep(p.turn.node) && slices.Contains(passed, p.turn.node.Grant.Node):
+	case p.stage == offered && c.lines.canKeep(p.turn.node) && slices.Contains(passed, realName(p.turn.node)):
 		return c.take(now, p)
-	case p.stage == offered && nominee != p.turn.node.Grant.Node && slices.Equal(passed, []string{nominee}):
+	case p.stage == offered && nominee != realName(p.turn.node) && slices.Equal(passed, []string{nominee}):
 		return "", errNoRoom // The nominee is that of an earlier offer.
 	}
 	// It goes through the line like any other, so that quotas, priorities and claims hold.
@@ -111,7 +111,7 @@ func (c *core) take(now mono.Time, p *pod) (string, error) {
 		p.turn.until = now.Add(volumesWithin)
 	}
 	c.account(p)
-	return p.turn.node.Grant.Node, nil
+	return realName(p.turn.node), nil
 }
 
 // bind takes the scheduler's call to bind a pod. answer is called once, unless the session ends first.
@@ -125,9 +125,9 @@ func (c *core) bind(now mono.Time, id uid, node string, answer func(error)) {
 	switch {
 	case p.lent.boundTo == node:
 		answer(nil)
-	case p.stage.live() && p.node == node:
+	case p.stage.live() && p.realNode() == node:
 		p.lent.answer = answer
-	case p.stage == offered && p.turn.chosen && p.turn.node.Grant.Node == node:
+	case p.stage == offered && p.turn.chosen && realName(p.turn.node) == node:
 		p.lent.answer, p.bindBy = answer, now.Add(bindWithin)
 		c.awaitAdmission(p)
 	default:

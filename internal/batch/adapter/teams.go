@@ -62,11 +62,11 @@ func (c *core) account(p *pod) {
 	var due charge
 	switch {
 	case p.stage.live() && p.lent != nil:
-		due = charge{team: p.team, room: p.request, machine: c.machine(p.node)}
+		due = charge{team: p.team, room: p.request, machine: c.machine(p.realNode())}
 	case p.stage.live():
 		due = charge{room: p.request}
 	case c.offers[p.uid] == p:
-		due = charge{p.team, p.request, c.machine(p.turn.node.Grant.Node), !p.turn.chosen && !p.turn.held}
+		due = charge{p.team, p.request, c.machine(realName(p.turn.node)), !p.turn.chosen && !p.turn.held}
 	}
 	if due.team != p.charged.team || due.room != p.charged.room {
 		c.use(p.charged.team, grant.Resources{}.Sub(p.charged.room))

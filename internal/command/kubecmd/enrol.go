@@ -9,6 +9,9 @@ import (
 	"sublet.example/sublet/internal/kube/enrolment"
 )
 
+// askWithin is short, since a node's lent pods are killed if its new agent takes 15 s to start.
+const askWithin = 3 * time.Second
+
 type kubeEnrolCmd struct {
 	config.Certs
 
@@ -22,6 +25,6 @@ type kubeEnrolCmd struct {
 func (c *kubeEnrolCmd) Run(ctx context.Context, log *slog.Logger) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	pod := enrolment.Pod{Proof: c.Proof, Tokens: c.Tokens, Authority: c.Authority, Pool: c.Pool, Log: log}
+	pod := enrolment.Pod{Proof: c.Proof, Tokens: c.Tokens, Authority: c.Authority, Pool: c.Pool, AskWithin: askWithin, Log: log}
 	return pod.Enrol(ctx, c.Certs.Certs)
 }

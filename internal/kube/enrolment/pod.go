@@ -20,17 +20,14 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-const (
-	maxReply = 4096
-	// askWithin is short, since a node's lent pods are killed if its new agent takes 15 s to start.
-	askWithin = 3 * time.Second
-)
+const maxReply = 4096
 
 // Pod is the side of a pod that needs a certificate.
 type Pod struct {
 	Proof             string // A folder with the pod's token, and the server's ca.crt.
 	Tokens, Authority string // Each a host:port.
 	Pool              string
+	AskWithin         time.Duration // Bounds each call for a join token.
 	Log               *slog.Logger
 }
 
@@ -79,7 +76,7 @@ func (p *Pod) ask(ctx context.Context) (none authority.Token, _ error) {
 		return none, err
 	}
 	request.Header.Set("Authorization", "Bearer "+string(proof))
-	web := http.Client{Timeout: askWithin, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: Host}, DisableKeepAlives: true}}
+	web := http.Client{Timeout: p.AskWithin, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: Host}, DisableKeepAlives: true}}
 	reply, err := web.Do(request)
 	if err != nil {
 		return none, err

@@ -14,6 +14,7 @@ import (
 	authenticationv1 "k8s.io/api/authentication/v1"
 
 	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/internal/kube/lentpod"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/authority"
 )
@@ -78,6 +79,9 @@ func (t *Tokens) identify(ctx context.Context, pool, proof string) (r pki.Reques
 		return r, err
 	}
 	pod, node := strings.Join(user.Extra[podKey], ""), strings.Join(user.Extra[nodeKey], "")
+	if pool != t.Home && node != "" {
+		node = lentpod.InPool(node, pool)
+	}
 	switch prefix := "system:serviceaccount:" + t.Namespace + ":sublet-"; {
 	case user.Username == prefix+"agent":
 		r.Identity = pki.Identity{Role: pki.Node, Name: node, Pools: []string{pool}}

@@ -1,5 +1,7 @@
 package lentpod
 
+import "strings"
+
 const (
 	// SchedulerName is that of the kube-scheduler which has the adapter as its extender.
 	SchedulerName = "lent.sublet.example"
@@ -25,3 +27,15 @@ const (
 
 // ContainerAnnotation is the id of a bound pod in the ledger, for `sublet logs`.
 const ContainerAnnotation = "sublet.example/container"
+
+// Nodes' names are unique only within a cluster, and Sublet's within a fleet. So a Node may be known there with its pool after
+// an underscore, which no Node's own name has.
+
+// InPool returns that longer name.
+func InPool(node, pool string) string { return node + "_" + pool }
+
+// NodeOf returns the Node that has some name in Sublet.
+func NodeOf(name string) string {
+	node, _, _ := strings.Cut(name, "_")
+	return node
+}

@@ -55,11 +55,14 @@ func (r *lentRig) startKueue() {
 	r.Kubectl("wait", "crds", "--all", "--for=condition=Established")
 	port, err := reserve.Ports(1)
 	kubetest.Must(r.t, err)
-	// Kueue does not start until it has put its CA into each of these. Nothing calls them.
+	// Kueue does not start until it has put its CA into each of these.
 	client := fmt.Sprintf(`"clientConfig": {"url": "https://127.0.0.1:%d"}`, port)
-	for crd := range strings.FieldsSeq(r.Kubectl("get", "crds", "-o", "name")) {
-		r.Kubectl("patch", crd, "-p", `{"spec": {"conversion": {"strategy": "Webhook", "webhook": {"conversionReviewVersions": ["v1"], `+client+`}}}}`)
+	convert := func(how string) {
+		for crd := range strings.FieldsSeq(r.Kubectl("get", "crds", "-o", "name")) {
+			r.Kubectl("patch", crd, "-p", `{"spec": {"conversion": `+how+`}}`)
+		}
 	}
+	convert(`{"strategy": "Webhook", "webhook": {"conversionReviewVersions": ["v1"], ` + client + `}}`)
 	for _, kind := range []string{"Mutating", "Validating"} {
 		r.Apply(fmt.Sprintf(`{apiVersion: admissionregistration.k8s.io/v1, kind: %sWebhookConfiguration, metadata: {name: kueue-%s-webhook-configuration},
   webhooks: [{name: none.kueue.test, sideEffects: None, admissionReviewVersions: [v1], %s}]}`, kind, strings.ToLower(kind), client))
@@ -77,4 +80,5 @@ integrations: {frameworks: [batch/job]}
 `, port, r.Certs), 0o600))
 	kueue := kubetest.Start(r.t, program, "--config", config, "--kubeconfig", r.Cluster.Kubeconfig, "--feature-gates=VisibilityOnDemand=false")
 	kueue.Await("Kueue to start", func() bool { return strings.Contains(kueue.Output(), "Starting manager") })
+	convert("null")
 }

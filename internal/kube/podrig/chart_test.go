@@ -16,7 +16,6 @@ import (
 // TestTheChartOnAClusterThatHasNothingElse types the manual's commands. Every part of Sublet is a pod of the guest.
 func TestTheChartOnAClusterThatHasNothingElse(t *testing.T) {
 	r := Start(t, Options{Bare: true})
-	kubetest.Start(t, "kube-scheduler", "--kubeconfig", r.Kubeconfig, "--leader-elect=false", "--secure-port=0")
 	r.serveDNS()
 	r.offerVolumes(8)
 	r.SubletImage()

@@ -67,11 +67,11 @@ func (r *lentRig) startKueue() {
 		r.Apply(fmt.Sprintf(`{apiVersion: admissionregistration.k8s.io/v1, kind: %sWebhookConfiguration, metadata: {name: kueue-%s-webhook-configuration},
   webhooks: [{name: none.kueue.test, sideEffects: None, admissionReviewVersions: [v1], %s}]}`, kind, strings.ToLower(kind), client))
 	}
-	r.Kubectl("create", "secret", "generic", "kueue-webhook-server-cert")
+	r.Kubectl("--namespace=sublet", "create", "secret", "generic", "kueue-webhook-server-cert")
 	config := filepath.Join(r.t.TempDir(), "config.yaml")
 	kubetest.Must(r.t, os.WriteFile(config, fmt.Appendf(nil, `apiVersion: config.kueue.x-k8s.io/v1beta2
 kind: Configuration
-namespace: default
+namespace: sublet
 health: {healthProbeBindAddress: "0"}
 metrics: {bindAddress: "0"}
 webhook: {host: 127.0.0.1, port: %d, certDir: %q}

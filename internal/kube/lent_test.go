@@ -153,9 +153,10 @@ func (r *lentRig) othersGate() {
 	}
 }
 
+const lentLabel = lentpod.Label + `: "true"`
+
 func (r *lentRig) namespace(name string, labels ...string) {
-	r.Kubectl("create", "namespace", name)
-	r.Kubectl(append([]string{"label", "namespace", name, "made-by=test"}, labels...)...)
+	r.Apply(fmt.Sprintf("{apiVersion: v1, kind: Namespace, metadata: {name: %s, labels: {%s}}}", name, strings.Join(labels, ", ")))
 	kubetest.Await(r.t, "its service account", func() bool {
 		_, err := r.Try("", "-n", name, "get", "serviceaccount/default")
 		return err == nil
@@ -163,8 +164,8 @@ func (r *lentRig) namespace(name string, labels ...string) {
 }
 
 func (r *lentRig) teamQuota() {
-	r.namespace("ads", lentpod.Label+"=true")
-	r.namespace("ads-ci", lentpod.Label+"=true")
+	r.namespace("ads", lentLabel)
+	r.namespace("ads-ci", lentLabel)
 	r.setPolicy("teams: [{name: ads, members: [ads-ci], quota: {memory: 60Mi}}]")
 	kubetest.Await(r.t, "the adapter to hear of the quota", func() bool {
 		r.Apply(lentPod("over", "40Mi", "namespace: ads,", ""))
@@ -235,7 +236,7 @@ func (r *lentRig) refusals() {
 	} {
 		r.expectRefused(lentPod("bad", "10Mi", "", spec), "Sublet can't honour "+field, "create", "-f", "-")
 	}
-	r.namespace("ranged", lentpod.Label+"=true")
+	r.namespace("ranged", lentLabel)
 	r.Apply("{apiVersion: v1, kind: LimitRange, metadata: {name: least, namespace: ranged}, spec: {limits: [{type: Container, min: {memory: 1Mi}}]}}")
 	r.expectRefused(lentPod("bad", "10Mi", "namespace: ranged,", ""), "minimum memory usage per Container", "create", "-f", "-")
 
@@ -247,7 +248,7 @@ func (r *lentRig) refusals() {
 }
 
 func (r *lentRig) restrictedPod() {
-	r.namespace("strict", "pod-security.kubernetes.io/enforce=restricted")
+	r.namespace("strict", "pod-security.kubernetes.io/enforce: restricted")
 	r.Kubectl("-n", "strict", "create", "quota", "all", "--hard=requests.memory=1Mi,requests."+lentpod.Memory+"=30Mi")
 	used := func() string {
 		return r.Kubectl("-n", "strict", "get", "quota/all", "-o", `jsonpath={.status.used.requests\.sublet\.example/memory}`)

@@ -177,6 +177,11 @@ func TestLentPodsDoNotRunAgainAfterARestoreOfEtcd(t *testing.T) {
 	r.awaitRunning("first")
 	r.awaitRunning("long")
 	snapshot := r.Snapshot()
+	renewal := func() string {
+		return r.Kubectl("-n", "kube-node-lease", "get", "lease/sublet", "-o", "jsonpath={.spec.renewTime}")
+	}
+	saved := renewal()
+	kubetest.Await(t, "the Lease to be renewed", func() bool { return renewal() != saved })
 	r.Kubectl("delete", "pod/first")
 	r.AwaitValue("pod/second", phase, "Succeeded")
 	r.Restore(snapshot)

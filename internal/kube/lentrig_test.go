@@ -4,6 +4,7 @@ package kube_test
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"net/netip"
@@ -169,9 +170,10 @@ func (r *lentRig) awaitRunning(name string) string {
 // passBy has a small pod run, so whatever was made before it has had its turn.
 func (r *lentRig) passBy() {
 	r.t.Helper()
-	r.Apply(lentPod("passer", "1Mi", "", `tolerations: [{operator: Exists}],`))
-	r.AwaitValue("pod/passer", phase, "Running")
-	r.Kubectl("delete", "pod/passer")
+	name := "passer-" + strings.ToLower(rand.Text())
+	r.Apply(lentPod(name, "1Mi", "", `tolerations: [{operator: Exists}],`))
+	r.awaitRunning(name)
+	r.Kubectl("delete", "pod", name)
 }
 
 // expectUntouched fails unless nothing was written to some pods since they were made.

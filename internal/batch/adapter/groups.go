@@ -1,7 +1,6 @@
 package adapter
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -28,6 +27,7 @@ const (
 // group is pods that start together. Nothing keeps it whole afterwards, since a service may want any node back.
 type group struct {
 	key      string
+	number   int // Rises with each new group.
 	size     int
 	priority int32
 	members  []*pod // Those that are not finished, oldest first.
@@ -42,6 +42,7 @@ type group struct {
 type groups struct {
 	byKey map[string]*group
 	dirty []*group
+	made  int
 	// hoarder is the one group that may keep room while it waits for the rest. Two could each wait for the other's.
 	// Any other starts only if it finds all of its room at once.
 	hoarder *group
@@ -56,7 +57,8 @@ func (s *groups) join(p *pod) {
 	}
 	key := l.namespace + "/" + l.Group
 	if s.byKey[key] == nil {
-		s.byKey[key] = &group{key: key, priority: l.Spec.Priority}
+		s.made++
+		s.byKey[key] = &group{key: key, number: s.made, priority: l.Spec.Priority}
 	}
 	l.group = s.byKey[key]
 	l.group.size, l.group.members = max(l.group.size, l.GroupSize), append(l.group.members, p)
@@ -77,8 +79,8 @@ func (s *groups) touch(g *group) {
 }
 
 func (s *groups) touchAll() {
-	for _, key := range slices.Sorted(maps.Keys(s.byKey)) {
-		if g := s.byKey[key]; g.state < released {
+	for _, g := range s.byKey {
+		if g.state < released {
 			s.touch(g)
 		}
 	}
@@ -88,6 +90,7 @@ func (s *groups) touchAll() {
 func (c *core) tendGroups(now mono.Time) {
 	dirty := c.groups.dirty
 	c.groups.dirty = nil
+	slices.SortFunc(dirty, func(a, b *group) int { return a.number - b.number })
 	for _, g := range dirty {
 		g.dirty = false
 		c.tendGroup(now, g)

@@ -71,13 +71,13 @@ func (c *Cluster) InstallLending(values ...string) *Lending {
 	return l
 }
 
-// StartLendingScheduler starts kube-scheduler with the chart's configuration and rights. Some of that text may be replaced.
-func (c *Cluster) StartLendingScheduler(l *Lending, oldAndNew ...string) {
+// StartLendingScheduler starts kube-scheduler with the chart's configuration and rights. It holds no election, since it would exit on losing one.
+func (c *Cluster) StartLendingScheduler(l *Lending) {
 	c.tb.Helper()
-	text := strings.NewReplacer(append(oldAndNew, "/etc/sublet/serving", l.Certs,
+	text := strings.NewReplacer("/etc/sublet/serving", l.Certs,
 		"clientConnection: {", "clientConnection: {kubeconfig: "+c.KubeconfigFor(c.Token("sublet-scheduler"), "127.0.0.1")+", ",
-	)...).Replace(c.Kubectl("--namespace=sublet", "get", "configmap/sublet-scheduler", "-o", `jsonpath={.data.config\.yaml}`))
+	).Replace(c.Kubectl("--namespace=sublet", "get", "configmap/sublet-scheduler", "-o", `jsonpath={.data.config\.yaml}`))
 	config := filepath.Join(c.tb.TempDir(), "config.yaml")
 	Must(c.tb, os.WriteFile(config, []byte(text), 0o600))
-	l.Scheduler = Start(c.tb, "kube-scheduler", "--config", config, "--secure-port=0")
+	l.Scheduler = Start(c.tb, "kube-scheduler", "--config", config, "--secure-port=0", "--leader-elect=false")
 }

@@ -78,7 +78,7 @@ webhook: {host: 127.0.0.1, port: %d, certDir: %q}
 leaderElection: {leaderElect: false}
 integrations: {frameworks: [batch/job]}
 `, port, r.Certs), 0o600))
-	kueue := kubetest.Start(r.t, program, "--config", config, "--kubeconfig", r.Cluster.Kubeconfig, "--feature-gates=VisibilityOnDemand=false")
+	kueue := kubetest.Start(r.t, program, "--config", config, "--kubeconfig", r.Kubeconfig, "--feature-gates=VisibilityOnDemand=false")
 	kueue.Await("Kueue to start", func() bool { return strings.Contains(kueue.Output(), "Starting manager") })
 	convert("null")
 }

@@ -377,7 +377,7 @@ func TestLentPodsOfTwoClustersShareBrokersAndOnePoolHasAVirtualNodeToo(t *testin
 	west := newLentCluster(t, east.admissions, "pool=west")
 	west.sublet = east.sublet
 	east.operate("pools: [{name: west, match: {group: checkout}}, {name: default, cap: {memory: 400Mi}}]", "policy", "set", "-")
-	east.awaitActive(east.startAdapter("--no-virtual-node=false", "--listen=127.0.0.1:0", "--kubeconfig", east.Cluster.Kubeconfig))
+	east.awaitActive(east.startAdapter("--no-virtual-node=false", "--listen=127.0.0.1:0", "--kubeconfig", east.Kubeconfig))
 	west.awaitActive(west.startAdapter("--pool=west"))
 	for want, r := range map[string]*lentRig{"search-0": east, "checkout-0": west} {
 		r.Apply(lentPod("same", large, "", ""))

@@ -129,7 +129,7 @@ func (r *lentRig) startAdapter(more ...string) *kubetest.Process {
 func (r *lentRig) runAdapterBehind(gate *netfault.Gate) *adapter.Adapter {
 	listener, err := net.Listen("tcp", r.Address)
 	kubetest.Must(r.t, err)
-	api, err := kubeapi.New(r.Lending.Kubeconfig)
+	api, err := kubeapi.New(r.Account)
 	kubetest.Must(r.t, err)
 	return r.runBehind(gate, adapter.Options{
 		Kubernetes: api, NoVirtualNode: true, Lent: &adapter.LentOptions{Listener: listener, Advertise: netip.MustParseAddrPort(r.Address), Certs: r.Certs},

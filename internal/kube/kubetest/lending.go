@@ -20,7 +20,7 @@ type Lending struct {
 	Flags []string
 	// Certs and Address are those with which the API server and the scheduler reach the adapter.
 	Certs, Address string
-	Kubeconfig     string // The adapter's.
+	Account        string // The adapter's kubeconfig.
 	Scheduler      *Process
 }
 
@@ -57,9 +57,9 @@ func (c *Cluster) InstallLending(values ...string) *Lending {
 	for name, content := range secret.Data {
 		Must(c.tb, os.WriteFile(filepath.Join(l.Certs, name), content, 0o600))
 	}
-	l.Kubeconfig = c.KubeconfigFor(c.Token("sublet-adapter"), "127.0.0.1")
+	l.Account = c.KubeconfigFor(c.Token("sublet-adapter"), "127.0.0.1")
 	l.Flags = []string{
-		"--kubeconfig", l.Kubeconfig, "--no-virtual-node",
+		"--kubeconfig", l.Account, "--no-virtual-node",
 		"--webhook-certs", l.Certs, "--webhook-listen", l.Address, "--metrics=127.0.0.1:0",
 	}
 	c.StartLendingScheduler(l)

@@ -34,6 +34,7 @@ Long round trips were tried only in a fluid model, since this kernel has no nete
 - **Taking a late acknowledgement for a queue** (056a8442) looked good until the receiver was a busy program, whose kernel acknowledges only as it reads. With 10 and 30 ms between reads, an upload fell from 2,900 and 1,100 Mbit/s to 94 and 17.
   The smoothed round trip has the same fault. But an acknowledgement covers all that has arrived, so one that leaves out old bytes proves a queue. A probe trickles single bytes for it to leave out. Those uploads now reach 3,500 and 970.
 - **Speeding up whenever no queue was proved** gave a p99 of 75 ms with 32 connections. It now takes proof that there is none.
+- **A prober that had to wait for a core** saw only that all had arrived, and sped up: beside twelve spinners on two cores, the queue reached 137 ms. After a long gap it now also needs the kernel's round trip to be short.
 
 ## Left
 

@@ -5,13 +5,18 @@ import (
 	"time"
 )
 
-// longestDelay is how long a receiver may put off an acknowledgement.
-const longestDelay = 200 * time.Millisecond
+const (
+	// longestDelay is how long a receiver may put off an acknowledgement.
+	longestDelay = 200 * time.Millisecond
+	// aSlice is how long a thread usually waits for a core beside batch.
+	aSlice = 4 * time.Millisecond
+)
 
 // look is how many bytes a connection had sent at one time, and how many of those were acknowledged.
 type look struct {
 	at          time.Time
 	sent, acked uint64
+	roundTrip   time.Duration // The kernel's smoothed one, which a queue and a busy receiver both lengthen.
 }
 
 // finding is what a probe shows of a path.
@@ -45,6 +50,8 @@ func judge(looks []look, limit time.Duration) finding {
 	case !arrived || took < limit:
 		return pending
 	case old(last.acked):
+		return unclear
+	case last.at.Sub(before.at) > limit+aSlice && last.roundTrip > limit+aSlice: // This process had to wait for a core, and may have missed a queue.
 		return unclear
 	}
 	return free

@@ -35,11 +35,20 @@ func TestAQueueIsToldFromABusyReceiver(t *testing.T) {
 			if age := ms - c.empty - c.queue; age > 0 && age%c.reads == 0 {
 				acked = sent(age)
 			}
-			looks = append(looks, look{time.UnixMilli(int64(ms)), sent(ms), acked})
+			looks = append(looks, look{at: time.UnixMilli(int64(ms)), sent: sent(ms), acked: acked})
 			got = judge(looks, patience(time.Duration(c.empty)*time.Millisecond))
 		}
 		if got != c.want {
 			t.Errorf("%s: found %d; want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestAProbeThatWasStarvedGoesByTheKernelsRoundTrip(t *testing.T) {
+	for roundTrip, want := range map[time.Duration]finding{time.Millisecond: free, 20 * time.Millisecond: unclear} {
+		looks := []look{{time.UnixMilli(0), 4000, 0, roundTrip}, {time.UnixMilli(30), 4000, 4000, roundTrip}}
+		if got := judge(looks, patience(0)); got != want {
+			t.Errorf("with a round trip of %v it found %d; want %d", roundTrip, got, want)
 		}
 	}
 }

@@ -32,6 +32,7 @@ type commands struct {
 	Clock     clockCommand     `cmd:"" help:"Tie a folder's clock to the wall clock now, and print its time."`
 	Container containerCommand `cmd:"" hidden:""`
 	Try       tryCommand       `cmd:"" hidden:""`
+	SlowSync  slowSyncCommand  `cmd:"" hidden:""`
 	Service   serviceCommand   `cmd:"" hidden:""`
 }
 
@@ -57,7 +58,7 @@ func untilSignal() (context.Context, context.CancelFunc) {
 
 // SuiteFlag is the kind of run.
 type SuiteFlag struct {
-	Suite record.Suite `default:"faults" enum:"faults,squeeze,overcommit,surges,operations,moves,backup,snapshot,tasks,jobs,queue,isolation" help:"The kind of run: ${enum}."`
+	Suite record.Suite `default:"faults" enum:"faults,squeeze,overcommit,surges,operations,moves,backup,snapshot,tasks,jobs,queue,zones,zone-tasks,isolation" help:"The kind of run: ${enum}."`
 }
 
 type runCommand struct {
@@ -71,6 +72,7 @@ type runCommand struct {
 	Lone     bool   `help:"Make every task so large that a node holds only one. It goes with --suite squeeze or overcommit."`
 	Seed     uint64 `default:"1" help:"It draws the faults, the surges and the tasks."`
 	Nodes    int    `default:"4" help:"How many there are."`
+	Members  int    `default:"3" enum:"3,5" help:"Of the ledger, and of the queue. Five go with --suite zones or zone-tasks."`
 	Cores    int    `default:"1" help:"Of each node, which has 2 GiB for each."`
 	FirstCPU int    `name:"first-cpu" help:"The first node's core."`
 	Rate     int    `default:"60" help:"New ids a second."`
@@ -84,6 +86,9 @@ func (c *runCommand) Run() error {
 	if c.Short && c.Suite != record.Faults {
 		return errors.New("--short goes only with --suite faults")
 	}
+	if c.Members != 3 && !c.Suite.Zoned() || c.From != "" && c.Suite.Zoned() {
+		return errors.New("--members 5 goes only with --suite zones or zone-tasks, and --from with neither")
+	}
 	if c.Lone && !c.Suite.Squeezes() {
 		return errors.New("--lone goes only with --suite squeeze or overcommit")
 	}
@@ -93,7 +98,7 @@ func (c *runCommand) Run() error {
 	ctx, stop := untilSignal()
 	defer stop()
 	s := rig.Settings{Sublet: c.Sublet, From: c.From, Images: c.Images, Probe: c.Probe, Store: c.Store, Lone: c.Lone, Dir: c.Dir, Suite: c.Suite, Seed: c.Seed,
-		Nodes: c.Nodes, Cores: c.Cores, FirstCPU: c.FirstCPU, Rate: c.Rate, Short: c.Short, Progress: os.Stderr}
+		Members: c.Members, Nodes: c.Nodes, Cores: c.Cores, FirstCPU: c.FirstCPU, Rate: c.Rate, Short: c.Short, Progress: os.Stderr}
 	if err := rig.Run(ctx, s); err != nil {
 		return fmt.Errorf("%w (the logs are in %s)", err, filepath.Clean(s.Records()))
 	}

@@ -40,9 +40,9 @@ type Server struct {
 }
 
 // newPlan gives each server a machine of its own if there are enough, and the nodes all that are left.
-func newPlan(hosts []string, port, brokers int, ledgerApart bool) Plan {
+func newPlan(hosts []string, port, brokers, members int, ledgerApart bool) Plan {
 	p := Plan{Hosts: hosts, Port: port}
-	members, firstBroker := ledgerSize, 0
+	members, firstBroker := max(members, ledgerSize), 0
 	if ledgerApart {
 		firstBroker = members
 	} else if brokers < ledgerSize {

@@ -18,7 +18,7 @@ func hostNames(n int) (hosts []string) {
 }
 
 func TestServersGetMachinesOfTheirOwnWhenThereAreEnough(t *testing.T) {
-	p := newPlan(hostNames(8), 7000, 2, true)
+	p := newPlan(hostNames(8), 7000, 2, 3, true)
 	want := []Server{
 		{"member-0", 1, "", "h1:7002"}, {"member-1", 2, "", "h2:7004"}, {"member-2", 3, "", "h3:7006"},
 		{"broker-3", 4, "h4:7007", ""}, {"broker-4", 5, "h5:7009", ""},
@@ -32,7 +32,7 @@ func TestEveryNodeAndPortIsUsedOnce(t *testing.T) {
 	s := &scenario.Scenario{Fleet: []scenario.Group{{Nodes: 6001}, {Nodes: 14000}}}
 	for _, hosts := range []int{1, 2, 5, 13, 100} {
 		for _, brokers := range []int{1, 2, 3, 9} {
-			p := newPlan(hostNames(hosts), 7000, brokers, brokers == 9)
+			p := newPlan(hostNames(hosts), 7000, brokers, 3, brokers == 9)
 			var nodes []int
 			for part := range hosts {
 				for _, hand := range deal(p.nodesOf(s, part)) {
@@ -68,7 +68,7 @@ func TestAccountsAddUpBySecond(t *testing.T) {
 
 func TestEachRealNodeHasALastHostToItself(t *testing.T) {
 	s := &scenario.Scenario{Fleet: []scenario.Group{{Nodes: 5}, {Nodes: 2}, {Nodes: 4}}}
-	p := newPlan(hostNames(8), 7000, 3, false)
+	p := newPlan(hostNames(8), 7000, 3, 3, false)
 	if err := p.reserve(5, 2); err != nil {
 		t.Fatal(err)
 	}
@@ -78,7 +78,7 @@ func TestEachRealNodeHasALastHostToItself(t *testing.T) {
 			t.Errorf("part %d runs %v, want %v", part, got, nodes)
 		}
 	}
-	if p = newPlan(hostNames(6), 7000, 3, false); p.reserve(5, 2) == nil {
+	if p = newPlan(hostNames(6), 7000, 3, 3, false); p.reserve(5, 2) == nil {
 		t.Error("real nodes took the last host for simulated ones")
 	}
 }

@@ -76,13 +76,13 @@ func New(opts Options) (*Run, error) {
 			return nil, fmt.Errorf("ca: %w", err)
 		}
 		r.caDir, r.index, r.head.ClockError = part.CA, part.Index, part.ClockError
-		r.plan = newPlan(part.Hosts, part.Port, s.Brokers, opts.LedgerApart)
+		r.plan = newPlan(part.Hosts, part.Port, s.Brokers, s.Members, opts.LedgerApart)
 	} else {
 		port, err := reserve.Ports(portsNeeded(s.Brokers))
 		if err != nil {
 			return nil, err
 		}
-		r.plan = newPlan([]string{loopback}, port, s.Brokers, opts.LedgerApart)
+		r.plan = newPlan([]string{loopback}, port, s.Brokers, s.Members, opts.LedgerApart)
 	}
 	r.head.Members = len(r.plan.members())
 	if err := r.placeRealNodes(); err != nil {

@@ -27,8 +27,11 @@ type brokerProcess struct {
 	conns   []*conn      // Some may be closed.
 	streams []*stream
 
+	partials []Partial // Those in force. Nil until the first.
+	blocked  []func()  // Each sends again what they hold on one connection.
+
 	// As a member of the ledger.
-	gated    bool // It has restarted, and has yet to hear from all the others.
+	gated    bool // It has restarted, and has yet to hear from the others.
 	slowDisk time.Duration
 }
 

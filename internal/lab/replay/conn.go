@@ -20,6 +20,8 @@ type conn struct {
 
 	brokerOpen bool
 	link       *broker.Link
+
+	upward, downward way // What a [Partial] holds, at the broker's end.
 }
 
 // upPacket goes from an agent to a broker. Reports are most of the traffic, and travel by value. Anything else is a
@@ -54,6 +56,11 @@ func (c *conn) up(p *upPacket) {
 }
 
 func (c *conn) down(p *downPacket) {
+	if c.broker.partials != nil && c.blocksDown(p) {
+		held := *p
+		c.downward.hold(c.broker, func() { c.down(&held) })
+		return
+	}
 	if b := c.broker; b.gate.mute > 0 {
 		held := *p
 		b.gate.send(func() {
@@ -69,9 +76,12 @@ func (c *conn) down(p *downPacket) {
 
 // arrive is the packet reaching the other end's machine.
 func (p *upPacket) arrive() {
-	if b := p.conn.broker; b.gate.prompt() {
+	switch b := p.conn.broker; {
+	case b.partials != nil && p.conn.blocksUp(p):
+		p.conn.upward.hold(b, new(*p).arrive)
+	case b.gate.prompt():
 		p.deliver()
-	} else {
+	default:
 		b.gate.receive(new(*p).deliver)
 	}
 }

@@ -23,6 +23,9 @@ const soundSeeds = 1_000_000
 // onePoolSeeds is the last seed that has a single pool.
 const onePoolSeeds = 2_000_000
 
+// wholeFaultSeeds is the last seed that has no [Partial], and no more than three members.
+const wholeFaultSeeds = 7_000_000
+
 // Trial is one random case of the search: a small fleet, with much going wrong at once.
 //
 // The table of seeds that found bugs depends on what a seed draws, so new kinds of trouble go to higher seeds only.
@@ -40,12 +43,18 @@ type Trial struct {
 func Draw(seed uint64) Trial {
 	d := dice{random(seed, searchStream)}
 	brokers := pick(d, 1, 3, 3, 3, 3, 4)
+	members := ""
+	if seed > wholeFaultSeeds {
+		brokers = pick(d, 3, 5)
+		members = fmt.Sprintf("members: %d\n", brokers)
+	}
 	faults, healed := d.faults(brokers)
 	duration := healed + calm
 	if seed > soundSeeds {
 		duration += calm // A twin that claims a name just as its node is lost keeps it until it is lost in turn.
 	}
 	var text strings.Builder
+	text.WriteString(members)
 	fmt.Fprintf(&text, "name: search\nseed: %d\nduration: %v\nbrokers: %d\nfleet:\n", seed, duration, brokers)
 	fleet := 0
 	for number := range pick(d, 1, 1, 2) {
@@ -72,6 +81,9 @@ func Draw(seed uint64) Trial {
 	}
 	if seed > onePoolSeeds {
 		mischief.TwoPools, mischief.Policies = true, d.poolChanges(healed)
+	}
+	if seed > wholeFaultSeeds {
+		mischief.Partials = d.partials(healed, brokers, fleet)
 	}
 	return Trial{Seed: seed, Scenario: withPagesBy(seed, text.String()), Mischief: mischief}
 }

@@ -15,6 +15,7 @@ type gate struct {
 	agenda             *agenda
 	mute, deaf, pauses int
 	delay              time.Duration
+	resending          func() time.Duration // Optional. It draws what lost packets add to the delay of one message.
 
 	unsent, unheard, frozen []func()
 	late                    int           // How many messages are being delayed,
@@ -25,19 +26,25 @@ type gate struct {
 func (g *gate) clear() bool { return g.mute+g.deaf+g.pauses == 0 }
 
 // prompt reports whether receive would act at once, so that a caller can spare itself the closure.
-func (g *gate) prompt() bool { return g.deaf+g.pauses+g.late == 0 && g.delay == 0 }
+func (g *gate) prompt() bool {
+	return g.deaf+g.pauses+g.late == 0 && g.delay == 0 && g.resending == nil
+}
 
 // send does f, which puts a message on its way, as soon as the process can be heard.
 func (g *gate) send(f func()) { holdOr(g.mute, &g.unsent, f) }
 
 // receive does f, which acts on a message that has just arrived, as soon as the process gets it.
 func (g *gate) receive(f func()) {
-	if g.delay == 0 && g.late == 0 {
+	delay := g.delay
+	if g.resending != nil {
+		delay += g.resending()
+	}
+	if delay == 0 && g.late == 0 {
 		g.hear(f)
 		return
 	}
 	g.late++
-	g.lateUntil = max(g.lateUntil, g.agenda.now+g.delay)
+	g.lateUntil = max(g.lateUntil, g.agenda.now+delay)
 	g.agenda.at(g.lateUntil, func() {
 		g.late--
 		g.hear(f)

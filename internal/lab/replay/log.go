@@ -79,6 +79,10 @@ func (p *proposal) failAfter(d time.Duration) {
 
 func (l *fakeLog) propose(p *proposal) {
 	c := l.control
+	if l.misses(p.from, p.batch) {
+		p.failAfter(giveUpAfter)
+		return
+	}
 	if !l.led || !p.from.gate.clear() {
 		p.failAfter(giveUpAfter)
 	}
@@ -170,7 +174,9 @@ func (l *fakeLog) commit(e *entry) {
 	}
 }
 
-func (l *fakeLog) votes(b *brokerProcess) bool { return b.reachable() && !b.gated }
+func (l *fakeLog) votes(b *brokerProcess) bool {
+	return b.reachable() && !b.gated && !b.suffers(DropsLarge, 0)
+}
 
 // voters returns the members that can take part, if they are a quorum.
 func (l *fakeLog) voters() []int {
@@ -187,12 +193,12 @@ func (l *fakeLog) voters() []int {
 }
 
 // review follows any change in a broker's health. As in the real ledger, a member that has restarted takes no
-// part until it has heard from all the others.
+// part until it has heard from all the others, or from three of five that vote.
 func (l *fakeLog) review() {
 	l.cold = l.cold || !slices.ContainsFunc(l.members, func(b *brokerProcess) bool { return !b.gated })
-	if !slices.ContainsFunc(l.members, func(b *brokerProcess) bool { return !b.reachable() }) {
+	if !slices.ContainsFunc(l.members, func(b *brokerProcess) bool { return !b.reachable() }) || len(l.voters()) >= 3 {
 		for _, b := range l.members {
-			b.gated = false
+			b.gated = b.gated && !b.reachable()
 		}
 	}
 	voters := l.voters()

@@ -22,6 +22,7 @@ type Mischief struct {
 	Rivals   []time.Duration // When another scheduler takes the pool, and then says nothing.
 	Twins    []time.Duration // When another machine claims a node's name.
 	Spells   []Spell
+	Partials []Partial
 	TwoPools bool // The pool [otherPool] has a scheduler too. Policies give it nodes.
 
 	// The rest stop at Until.
@@ -54,6 +55,9 @@ func (c *control) makeMischief() error {
 	}
 	for _, at := range m.Twins {
 		c.agenda.at(at, c.dialAsTwin)
+	}
+	for _, p := range m.Partials {
+		c.schedulePartial(p)
 	}
 	if m.CancelEvery > 0 {
 		for _, p := range c.schedulers {

@@ -14,6 +14,7 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	searchFrom(t, plainSeeds+1)
 	searchFrom(t, soundSeeds+1)
 	searchFrom(t, onePoolSeeds+1)
+	searchFrom(t, wholeFaultSeeds+1)
 }
 
 func searchFrom(t *testing.T, first uint64) {

@@ -69,7 +69,7 @@ func Parse(path string, text []byte) (*Scenario, error) {
 }
 
 func readScenario(v value) *Scenario {
-	key := v.keys("name", "seed", "duration", "warmup", "brokers", "counters", "overcommit", "fleet", "batch", "faults")
+	key := v.keys("name", "seed", "duration", "warmup", "brokers", "members", "counters", "overcommit", "fleet", "batch", "faults")
 	s := &Scenario{
 		Name:     name(key("name")),
 		Seed:     1,
@@ -77,6 +77,8 @@ func readScenario(v value) *Scenario {
 		Warmup:   optional(key("warmup"), 0, duration, 0, maxDuration),
 		Brokers:  optional(key("brokers"), 3, whole, 1, maxBrokers),
 	}
+	s.Members = optional(key("members"), 0, whole, 3, 5)
+	key("members").check(s.Members != 4 && s.Members <= s.Brokers, "must be 3 or 5, and no more than the brokers")
 	if key("seed").given() {
 		s.Seed = scalar(key("seed"), "a whole number from 0", func(text string) (uint64, bool) {
 			seed, err := strconv.ParseUint(text, 10, 64)

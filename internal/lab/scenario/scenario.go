@@ -19,6 +19,7 @@ type Scenario struct {
 	Duration time.Duration // Includes Warmup.
 	Warmup   time.Duration
 	Brokers  int
+	Members  int // Of the ledger. Zero means three, or one with fewer brokers.
 	Fleet    []Group
 	Batch    Batch
 	Faults   []Fault

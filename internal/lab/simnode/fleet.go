@@ -58,7 +58,7 @@ func NewFleet(s *scenario.Scenario) *Fleet {
 func Describe(s *scenario.Scenario, mode history.Mode, policy string, scale float64) *history.Run {
 	run := &history.Run{
 		Name: s.Name, Mode: mode, Policy: policy, Seed: int64(s.Seed), Scale: scale,
-		Duration: s.Duration, Warmup: s.Warmup, Members: 3, Sharing: s.Sharing,
+		Duration: s.Duration, Warmup: s.Warmup, Members: max(s.Members, 3), Sharing: s.Sharing,
 	}
 	if s.Brokers < run.Members {
 		run.Members = 1

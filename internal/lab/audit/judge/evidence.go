@@ -56,7 +56,7 @@ func (f *facts) shows(x fault, name string) bool {
 // workResumes: after the last fault, every node that is up has a grant again.
 func workResumes(f *facts, r *Result) {
 	var healed record.Time
-	for _, x := range f.faults {
+	for _, x := range slices.Concat(f.faults, f.zoneFaults) {
 		healed = max(healed, x.until)
 	}
 	settled := f.phases[record.Settled]

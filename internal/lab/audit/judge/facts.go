@@ -115,6 +115,7 @@ type facts struct {
 	jobs     jobs
 
 	numbers      []timed[uint64] // Of the sessions that the observer saw.
+	zoneFaults   []fault         // They are not among the faults, so that they excuse nothing.
 	queueRestore timed[record.Restore]
 }
 
@@ -161,6 +162,8 @@ func (f *facts) add(e record.Event) {
 		f.calls = append(f.calls, timed[record.Call]{e.At, e.Call})
 	case e.Opened != nil:
 		f.sessions = append(f.sessions, timed[record.Opened]{e.At, e.Opened})
+	case e.Fault != nil && e.Fault.Role == record.Zone:
+		f.zoneFaults = append(f.zoneFaults, fault{*e.Fault, e.At})
 	case e.Fault != nil:
 		f.faults = append(f.faults, fault{*e.Fault, e.At})
 	case e.Phase != nil:

@@ -95,6 +95,7 @@ var checks = []check{
 
 	{"isolated", 30, "tries at what a container must not reach", guarded(record.Walls)},
 
+	{"zone-costs-a-pause", 12, "faults of one zone", zoneCostsAPause},
 	{"faults-happened", 5, "faults that show in the record", faultsHappened},
 	{"work-resumes", 1, "nodes that took work after the last fault", workResumes},
 }

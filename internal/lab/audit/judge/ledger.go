@@ -150,8 +150,9 @@ func trueReasons(f *facts, r *Result) {
 }
 
 // noNeedlessKill: a lease runs out, or a node counts as lost, only round a cut. One broker's failure is none, nor is
-// that of a scheduler with a standby, nor a move to another pool.
+// that of a scheduler with a standby, nor any fault of one zone, nor a move to another pool.
 func noNeedlessKill(f *facts, r *Result) {
+	r.Cases = len(f.zoneFaults)
 	for _, x := range f.faults {
 		r.count(x.Role == record.Broker && len(x.Targets) == 1)
 	}

@@ -33,6 +33,9 @@ var mustProve = map[record.Suite][]string{
 		no-job-lost true-job-state true-input true-results retries-kept after-kept cancel-kept work-resumes`),
 	record.QueueDisks: strings.Fields(`true-reasons no-task-lost one-task-a-key true-task-state
 		bad-disk-stops-member restore-noticed no-number-reused work-resumes`),
+	record.Zones: strings.Fields(`within-target within-amount stale-version-refused one-target-a-version
+		started-once refused-never-runs one-answer one-end none-lost true-reasons no-needless-kill zone-costs-a-pause work-resumes`),
+	record.ZoneTasks: strings.Fields(`true-reasons no-needless-kill no-task-lost one-task-a-key true-task-state zone-costs-a-pause work-resumes`),
 	record.Isolation: {"isolated"},
 }
 

@@ -173,7 +173,9 @@ const (
 )
 
 // Queued reports whether Sublet's own scheduler places the suite's work.
-func (s Suite) Queued() bool { return s == Tasks || s == Jobs || s == QueueDisks || s == Isolation }
+func (s Suite) Queued() bool {
+	return s == Tasks || s == ZoneTasks || s == Jobs || s == QueueDisks || s == Isolation
+}
 
 // Squeezes reports whether the services keep most of the CPU for minutes.
 func (s Suite) Squeezes() bool { return s == Squeeze || s == Overcommit }

@@ -34,7 +34,6 @@ const (
 var (
 	founders = []string{"a", "b", "c"}
 	spares   = []string{"d", "e"} // They replace members.
-	queues   = []string{"q1", "q2", "q3"}
 )
 
 // Issue makes a CA, and a folder of certificates for each broker and node, for "scheduler", "operator" and the submitters, and for any more.
@@ -92,9 +91,11 @@ func (c *cluster) nodeNames() []string {
 	return names
 }
 
+func (c *cluster) queueNames() []string { return []string{"q1", "q2", "q3", "q4", "q5"}[:c.Members] }
+
 // build lays the cluster out, and starts only the proxies.
 func build(ctx context.Context, s Settings) (*cluster, error) {
-	c := &cluster{Settings: s, members: slices.Clone(founders), addresses: map[string]string{}, ledgers: map[string]string{},
+	c := &cluster{Settings: s, members: slices.Concat(founders, spares)[:s.Members], addresses: map[string]string{}, ledgers: map[string]string{},
 		queues: map[string]string{}, parts: map[string]*site.Process{}, nodes: map[string]*site.Node{}}
 	if s.Suite == record.Operations || s.Suite == record.Moves {
 		c.spares = spares
@@ -115,8 +116,11 @@ func build(ctx context.Context, s Settings) (*cluster, error) {
 	if s.From != "" {
 		err = errors.Join(err, s.install(s.From))
 	}
-	if err := errors.Join(err, c.addBrokers(ctx, brokers), c.addScheduler(), c.addNodes()); err != nil {
+	if err := errors.Join(err, c.addBrokers(ctx, brokers), c.addScheduler(ctx), c.addNodes()); err != nil {
 		return nil, err
+	}
+	if s.Suite.Zoned() {
+		c.placeInZones()
 	}
 	if s.Store {
 		store := filepath.Join(s.Dir, "store")
@@ -185,7 +189,7 @@ func (c *cluster) setMembers(names []string) {
 }
 
 // addScheduler adds the part that brings the work: the audit's own scheduler, or a user of Sublet's.
-func (c *cluster) addScheduler() error {
+func (c *cluster) addScheduler(ctx context.Context) error {
 	args := []string{site.Program(c.Records()), "scheduler", "--certs", c.certs(schedulerName), "--records", c.Records(),
 		"--brokers", named(c.addresses, slices.Sorted(maps.Keys(c.addresses))), "--seed", strconv.FormatUint(c.Seed, 10),
 		"--longest", c.longest().String(), "--suite", string(c.Suite), "--image=" + c.image, "--rate"}
@@ -196,19 +200,19 @@ func (c *cluster) addScheduler() error {
 		c.add(schedulerName, args...)
 		return nil
 	}
-	for _, name := range queues {
-		address, err := reserve.Address()
+	for _, name := range c.queueNames() {
+		address, front, err := c.net.front(ctx, name)
 		if err != nil {
 			return err
 		}
-		c.queues[name] = address
-	}
-	for _, name := range queues {
+		if c.queues[name] = address; c.Suite.Zoned() { // Elsewhere a cut parts a scheduler only from the brokers.
+			c.queues[name] = front
+		}
 		c.add(name, c.program(), "scheduler", "--certs", c.certs(schedulerName), "--brokers", c.brokers(),
-			"--listen", c.queues[name], "--metrics", "127.0.0.1:0", "--data", c.disk(name))
+			"--listen", address, "--metrics", "127.0.0.1:0", "--data", c.disk(name))
 	}
 	// Every task runs in the end, where most of the audit's own ids are refused.
-	c.add(schedulerName, append(args, strconv.Itoa(max(1, c.Rate/8)), "--queues", named(c.queues, queues))...)
+	c.add(schedulerName, append(args, strconv.Itoa(max(1, c.Rate/8)), "--queues", named(c.queues, c.queueNames()))...)
 	return nil
 }
 
@@ -277,19 +281,19 @@ func (c *cluster) start(ctx context.Context) error {
 	case len(c.queues) == 0:
 		return c.startAll(schedulerName)
 	case c.From != "": // Release 0.1.0 has no replicas. The upgrade adds the other two.
-		return c.startAll(queues[0], schedulerName)
+		return c.startAll(c.queueNames()[0], schedulerName)
 	}
 	c.replicateQueue()
 	if c.Suite == record.Isolation { // The audit's own containers would need a shared folder.
-		return c.startAll(queues...)
+		return c.startAll(c.queueNames()...)
 	}
-	return errors.Join(c.startAll(queues...), c.startAll(schedulerName))
+	return errors.Join(c.startAll(c.queueNames()...), c.startAll(schedulerName))
 }
 
 // replicateQueue makes each scheduler one of three, from its next start.
 func (c *cluster) replicateQueue() {
-	for _, name := range queues {
-		c.parts[name].Args = append(c.parts[name].Args, "--name", name, "--replicas", named(c.queues, queues))
+	for _, name := range c.queueNames() {
+		c.parts[name].Args = append(c.parts[name].Args, "--name", name, "--replicas", named(c.queues, c.queueNames()))
 	}
 }
 

@@ -32,7 +32,7 @@ func (c *cluster) volumes() []string {
 	case record.Operations:
 		return slices.Concat(slices.Collect(maps.Keys(c.ledgers)), c.nodeNames())
 	case record.QueueDisks:
-		return queues
+		return c.queueNames()
 	default:
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/lab/audit/record"
+	"sublet.example/sublet/internal/lab/kit/netfault"
 )
 
 // inflict makes a fault, keeps it for a while, records it and undoes it.
@@ -72,6 +73,11 @@ func (c *cluster) harm(f record.Fault, name string) (func() error, error) {
 		return signal(syscall.SIGCONT), part.Signal(syscall.SIGSTOP)
 	case record.Silence:
 		return signal(syscall.SIGUSR2), part.Signal(syscall.SIGUSR1)
+	case record.SlowDisk:
+		return func() error { return os.Remove(c.syncFile(name)) }, os.WriteFile(c.syncFile(name), []byte(slowSync.String()), 0o600)
+	case record.CutLink, record.DropLarge, record.Lose, record.Delay:
+		c.spoilLinks(name, f.Harm, betweenZones[f.Harm])
+		return func() error { c.spoilLinks(name, f.Harm, netfault.Conditions{}); return nil }, nil
 	default:
 		c.net.cut(name, f.Harm)
 		return func() error { c.net.cut(name, ""); return nil }, nil
@@ -88,7 +94,7 @@ func (c *cluster) killKeeperThenAgent(ctx context.Context, random *rand.Rand) er
 }
 
 func (c *cluster) killAllQueues(ctx context.Context, _ *rand.Rand) error {
-	return c.inflict(ctx, record.Fault{Harm: record.Kill, Role: record.Queue, Targets: queues}, 2*time.Second)
+	return c.inflict(ctx, record.Fault{Harm: record.Kill, Role: record.Queue, Targets: c.queueNames()}, 2*time.Second)
 }
 
 // pullDisk takes a part's folder away in one step, because a node's containers may still be writing to it.

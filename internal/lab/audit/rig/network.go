@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/internal/lab/audit/record"
+	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/lab/kit/reserve"
 )
 
@@ -26,10 +27,11 @@ type network struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 	cuts    map[string]record.Harm
+	paths   map[[2]string]*netfault.Gate
 }
 
 func newNetwork(callers func() map[string]int) *network {
-	n := &network{callers: callers, cuts: map[string]record.Harm{}}
+	n := &network{callers: callers, cuts: map[string]record.Harm{}, paths: map[[2]string]*netfault.Gate{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -40,6 +42,17 @@ func (n *network) cut(name string, harm record.Harm) {
 	defer n.mu.Unlock()
 	n.cuts[name] = harm
 	n.changed.Broadcast()
+}
+
+// path returns what lies between a caller and a server, besides their cuts.
+func (n *network) path(caller, server string) *netfault.Gate {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	key := [2]string{caller, server}
+	if n.paths[key] == nil {
+		n.paths[key] = new(netfault.Gate)
+	}
+	return n.paths[key]
 }
 
 // await returns when bytes may pass. A part always reaches itself, and a caller with no name reaches everything.
@@ -85,6 +98,7 @@ func (n *network) serve(client net.Conn, server, address string) {
 	if err != nil {
 		return
 	}
+	upstream = n.path(caller, server).Wrap(upstream)
 	var both sync.WaitGroup
 	both.Go(func() { n.pipe(client, upstream, caller, server) })
 	both.Go(func() { n.pipe(upstream, client, server, caller) })

@@ -115,21 +115,21 @@ func (c *cluster) restoreQueue(ctx context.Context, _ *rand.Rand) error {
 	restore.Saved = c.log.Now()
 	sleep(ctx, 20*time.Second)
 
-	for _, q := range queues {
+	for _, q := range c.queueNames() {
 		err = errors.Join(err, c.parts[q].Kill(), c.pullDisk(q))
 	}
-	c.during(record.Fault{Harm: record.Rollback, Role: record.Queue, Targets: queues}, func() { sleep(ctx, 2*time.Second) })
+	c.during(record.Fault{Harm: record.Rollback, Role: record.Queue, Targets: c.queueNames()}, func() { sleep(ctx, 2*time.Second) })
 	c.log.Add(record.Event{QueueRestore: &restore})
 	since := map[string]int{}
-	for _, q := range queues {
+	for _, q := range c.queueNames() {
 		since[q] = len(c.output(q))
 	}
-	if err := errors.Join(err, os.Rename(c.oldDisk(name), c.disk(name)), c.startAll(queues...)); err != nil {
+	if err := errors.Join(err, os.Rename(c.oldDisk(name), c.disk(name)), c.startAll(c.queueNames()...)); err != nil {
 		return err
 	}
 	sleep(ctx, 15*time.Second)
 	var said []byte
-	for _, q := range queues {
+	for _, q := range c.queueNames() {
 		said = append(said, c.output(q)[since[q]:]...)
 	}
 	c.mustSay("a restore of the queue", said, "a newer copy of this one")

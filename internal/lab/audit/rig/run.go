@@ -31,6 +31,7 @@ type Settings struct {
 	Dir      string // A new folder.
 	Suite    record.Suite
 	Seed     uint64
+	Members  int // Of the ledger, and of the queue.
 	Nodes    int
 	Cores    int // Of each node, which has 2 GiB for each.
 	FirstCPU int

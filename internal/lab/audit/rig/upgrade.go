@@ -76,7 +76,7 @@ func (c *cluster) upgrade(ctx context.Context) error {
 	}
 	if len(c.queues) > 0 {
 		c.replicateQueue()
-		if err := errors.Join(c.startAll(queues[1:]...), c.restart(ctx, record.Queue, queues[0], 2*mixedFor)); err != nil {
+		if err := errors.Join(c.startAll(c.queueNames()[1:]...), c.restart(ctx, record.Queue, c.queueNames()[0], 2*mixedFor)); err != nil {
 			return err
 		}
 	}

@@ -143,7 +143,8 @@ func took(from, to *timestamppb.Timestamp) string {
 
 type jobList struct {
 	list[job]
-	Views []choice
+	Views    []choice
+	Findings []explain.Finding
 }
 
 func (p *JobPages) jobs(r *http.Request) (view, error) {
@@ -159,7 +160,7 @@ func (p *JobPages) jobs(r *http.Request) (view, error) {
 		v.Stale = cmp.Or(v.Stale, reply.GetStale())
 		return apipb.Each(reply.GetJobs(), func(j *qpb.Job) job { return job{j} }), reply.GetNext(), err
 	})
-	v.Body = jobList{list[job]{Rows: rows, Filter: q, Next: nextNumber("jobs", q, next)}, w.views}
+	v.Body = jobList{list[job]{Rows: rows, Filter: q, Next: nextNumber("jobs", q, next)}, w.views, p.replicas.latest(r.Context())}
 	return v, err
 }
 

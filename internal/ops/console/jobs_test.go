@@ -202,3 +202,20 @@ func TestASubmitterSeesOnlyItsOwnJobsAndNeedsNoBroker(t *testing.T) {
 	stop()
 	expect(t, fetch(t, browser, "GET", home.url), http.StatusServiceUnavailable, "No scheduler could answer")
 }
+
+func TestTheListOfJobsNamesTheProblemsOfTheReplicas(t *testing.T) {
+	ask := func(context.Context) ([]*qpb.GetReplicaResponse, []error) {
+		return []*qpb.GetReplicaResponse{{Name: "s1"}, {Name: "s2", Problem: "it can't reach s1"}, nil}, []error{nil, nil, context.DeadlineExceeded}
+	}
+	web := httptest.NewServer(console.NewJobPages([]console.Scheduler{stubScheduler{}}, false).ShowReplicas(ask))
+	defer web.Close()
+	var p page
+	for try := 0; try < 100 && !strings.Contains(p.text, "scheduler s2"); try++ { // A page does not wait for the answers.
+		p = fetch(t, web.Client(), "GET", web.URL+"/jobs")
+	}
+	expect(t, p, http.StatusOK, "scheduler s2: it can")
+	expect(t, p, http.StatusOK, "scheduler 3 of 3 does not answer")
+	if strings.Contains(p.text, "scheduler s1") {
+		t.Error("it names a replica that is well")
+	}
+}

@@ -33,6 +33,7 @@ type Scheduler interface {
 type JobPages struct {
 	site
 	schedulers client.Servers[Scheduler]
+	replicas   replicaWatch
 }
 
 // JobPaths lists what [JobPages] serves, besides the static files.

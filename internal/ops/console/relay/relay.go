@@ -76,7 +76,7 @@ func Listen(address string, cluster Cluster, invite func(link string)) (*Server,
 	if len(cluster.Schedulers) > 0 {
 		remote := queueclient.NewRemote(cluster.Schedulers, cluster.Credentials.ClientTLSFor(pki.Scheduler))
 		schedulers := apipb.Each(remote.Clients, func(c queueclient.API) console.Scheduler { return c })
-		s.jobs = http.StripPrefix(s.prefix, console.NewJobPages(schedulers, s.brokers == nil))
+		s.jobs = http.StripPrefix(s.prefix, console.NewJobPages(schedulers, s.brokers == nil).ShowReplicas(remote.CurrentReplicas))
 	}
 	return s, nil
 }

@@ -215,7 +215,7 @@ func (d *disk) inspectEntries() (err error) {
 			return err
 		}
 		first, last := d.entries.Bounds()
-		return d.inspectLog(first, last, d.entries.Read)
+		return d.inspectLog(max(first, min(d.snapshot.Index, last)), last, d.entries.Read) // Opening has checked the earlier ones.
 	}
 	return nil
 }

@@ -94,6 +94,9 @@ var decks = map[record.Suite][][]card{
 
 	record.Surges: {slices.Repeat([]card{asItGrows(record.Pause, 4), asItGrows(record.Pause, 8), asItGrows(record.Kill, 4), rest(25 * time.Second)}, 3)},
 
+	record.Zones:     {zoneFaults},
+	record.ZoneTasks: {zoneFaults},
+
 	record.Tasks: {queueFaults, nodeFaults},
 
 	// A cut of 70 s outlasts the minute that a scheduler waits for a node's output.

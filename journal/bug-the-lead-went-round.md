@@ -10,3 +10,5 @@ Comparing the leader's quickest write with a follower's slowest was weighed, and
 **Cost.** A disk that has been mended does not get the lead back for that hour, unless the leader's is four times as slow as it was, or hangs, or the member restarts. A new leader still begins the copies again.
 
 **Test.** `TestALoadThatSlowsWhicheverDiskLeadsDoesNotSendTheLeadRound`.
+
+**Since then.** The hour also held against a leader that was too slow for renewals, and so one slow disk killed all batch. See [leading-by-progress.md](leading-by-progress.md).

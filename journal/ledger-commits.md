@@ -31,7 +31,6 @@ leader before it sends. At 120,000 a second the process used 3.4 cores: 23% appl
   Each keeps an append from waiting behind one large write.
 - Ends are read from the broker's own member when it has any, and otherwise awaited on the leader, which knows first.
 
-## To try next
+## Since then
 
-Measure on a quiet machine, with a process for each member. If the disk still dominates, try a log with one sync for
-each append (raft-wal, or segments of our own). That touches only `internal/raftlog/{disk,entries}.go` and the folder's format.
+The log has one sync for each append, which the leader makes while it sends: see [raft-log.md](raft-log.md).

@@ -17,6 +17,8 @@ nor votes for a shorter log until its own has reached the best answer (`internal
 The price is that with one member down, a second can restart only [under a pact](#one-member-down). Otherwise
 `remove --gone` is the way out. That is the operator's word and not a proof, and the manual says what it risks.
 
+Five members need [more rules](five-members.md).
+
 ## The model
 
 `model/restart.go` is three members, logs of two entries, and one return with any older disk. It holds in all
@@ -84,7 +86,6 @@ Checked by editing the rule out and running the test.
 | --- | --- | --- |
 | Wait for any answer | `TestNoLeaderLacks...` | It committed without the holder of the last writes |
 | Wait for the second answer | `TestAStartingMember...` | The same |
-| At most three members | `TestThereIsNoClusterOfFive` | Five were accepted |
 | Only a command founds | `TestAnEmptyDisk...` | A second cluster answered |
 | No campaign while behind | `TestAMembersOwnVote...` | It committed without the holder |
 | The best answer as a floor | `TestARolledBackMember...`, `TestAMembersOwnVote...` | The same |

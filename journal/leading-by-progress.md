@@ -37,8 +37,8 @@ The figures before are from another day, on cores with more stolen. Of the 10.4 
 
 - Reusing connections hid a firewall that refuses only new ones, which is what votes use. An existing test caught it, so each peer is also dialled every 2 s.
 - With the leader's sync in the background, a deposed leader with a hung disk did hear of its successor, and then hung saving the term, before the library announced anything. The lead is now polled too.
+- A replica that reads its queue applies nothing, and after 128 commits the library stopped storing entries for it too. Two such stopped a leader that was ready. A follower whose state machine is busy is now told of no commits, and goes on storing.
 
 ## Limits
 
 Go's TLS sends small records at first, so a new connection's first large probe has no packet over about 3,600 bytes. A link that passes those and drops 9,000 is named only on and off, though commits that stand still move the lead all the same.
-A replica that reads its queue applies nothing meanwhile, and soon stops acknowledging. Two that read at once hold up commits until one is done.

@@ -9,16 +9,16 @@ that was shared and busy. Median latency in ms, of two runs; each row adds to th
 | --- | --- | --- | --- |
 | bbolt | 5.3, 20.7 | 26.3, 26.8 | 61.5, 52.9 |
 | Segments, with one sync | 3.6, 3.7 | 21.2, 11.1 | 42.7, 40.9 |
-| The leader syncs while it sends | 3.9 (one run) | 8.9, 6.8 | 34.5, 38.3 |
+| The leader syncs while it sends | 3.9, 3.5 | 8.9, 6.8 | 34.5, 38.3 |
 | Appends overlap | 4.1, 3.6 (not in use) | Not in use | 27.8, 30.0 |
 
-The p99 was 40 to 190 ms in every row, and followed the disk's other users; these runs say nothing of the tail. Nor did the process's CPU change by more than its noise.
+The p99 ranged from 30 to 190 ms in no order, and followed the disk's other users; these runs say nothing of the tail. Nor did the process's CPU change by more than its noise.
 The floor of the last column is about 23 ms, with the millisecond for which proposals gather.
 
 ## The library stays
 
 A move to etcd's Raft was proposed for the two lower rows. It would take about 2,500 lines, and one release with both. Both came from outside the library instead. Its store returns before the sync, and its transport
-holds each acknowledgement until the leader's own copy is safe. So a commit still includes the leader's disk, which the restart rule's floor does not need but a quorum of two does.
+holds each acknowledgement until the leader's own copy is safe. So a commit still waits for the leader's disk, even where two followers would do.
 
 The library's own pipeline sends on every proposal, and a follower syncs each append by itself. So appends are spaced by an eighth of the round trip, or one and a half of the follower's syncs, and below 2 ms they don't overlap at all.
 

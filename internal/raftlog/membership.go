@@ -163,8 +163,10 @@ func (l *Log) addListedMembers() {
 			if own := l.Standing(); own.Phase != Leading || own.Votes(p.Name) {
 				continue
 			}
-			err := l.Add(l.ctx, p)
-			l.options.Logger.Info("adding a member", "name", p.Name, "error", err)
+			if err := l.Add(l.ctx, p); err != nil {
+				l.options.Logger.Warn("can't add a member yet", "name", p.Name, "cause", err)
+				l.sleep(remindEvery)
+			}
 		}
 	}
 }

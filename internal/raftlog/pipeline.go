@@ -46,6 +46,9 @@ func (p *pipeline) AppendEntries(request *raft.AppendEntriesRequest, response *r
 	}
 	trimAppend(request)
 	roundTrip, sync := p.transport.log.links.timesTo(string(p.to))
+	if sync > roundTrip {
+		return nil, raft.ErrPipelineShutdown // Its disk has slowed, and is better served by fewer appends.
+	}
 	next := time.Now().Add(max(roundTrip/appendsPerTrip, sync*3/2))
 	future, err := p.AppendPipeline.AppendEntries(request, response)
 	if err == nil && len(request.Entries) > 0 {

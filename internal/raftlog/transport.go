@@ -107,6 +107,10 @@ func (t *transport) allowed(command any) bool {
 	case *raft.AppendEntriesRequest:
 		t.heard(c)
 		trimToSnapshot(c, t.log.disk.snapshotIndex())
+		// The library stops storing entries, and voting, once its queue for the Machine is full. A later append has the index again.
+		if t.log.applier.busyFor() > commitEvery {
+			c.LeaderCommitIndex = 0
+		}
 	}
 	return true
 }

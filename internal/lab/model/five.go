@@ -164,13 +164,16 @@ func (f Five) restart(s FiveState, i int, step func(string, int, FiveState)) {
 	for _, d := range disks {
 		forgot := m.forgot || d.term != m.term || d.entry != m.entry
 		for skips := range everyone {
-			allowed := skips == 0 || skips.size() == 1 && f.Skips || skips == s.absent && s.keeper.has(i) || skips.size() == 2 && f.Bug == SkipsTwo
-			if allowed && !skips.has(i) && (!forgot || othersForgot < 2) {
+			if f.maySkip(s, i, skips) && (!forgot || othersForgot < 2) {
 				s.members[i] = voter{term: d.term, entry: d.entry, role: starting, forgot: forgot, skips: skips}
 				step("restarts", i, f.fence(s, i))
 			}
 		}
 	}
+}
+
+func (f Five) maySkip(s FiveState, i int, skips set) bool {
+	return !skips.has(i) && (skips == 0 || skips.size() == 1 && f.Skips || skips == s.absent && s.keeper.has(i) || skips.size() == 2 && f.Bug == SkipsTwo)
 }
 
 // fence has everyone refuse the present term of the member that i will not ask.

@@ -288,3 +288,19 @@ func TestAQueueGrowsToFiveUnderLoadAndOutlivesTwoOfItsFirstThree(t *testing.T) {
 	ids = append(ids, r.submit(20, time.Millisecond)...)
 	r.witness.wantEachRanOnce(t, r.Cluster, r.all[2], ids, r.all[3], r.all[4])
 }
+
+func TestALeaderCommitsWhileBothStandbysReadTheQueue(t *testing.T) {
+	t.Parallel()
+	r := newTrio(t)
+	r.start(0, 1, 2)
+	first := r.submit(1, time.Millisecond)
+	r.awaitHealth()
+	leader := r.leader()
+	ids := func() []queue.TaskID {
+		defer r.all[(leader+1)%3].HoldAsIfLoading()()
+		defer r.all[(leader+2)%3].HoldAsIfLoading()()
+		return r.submit(200, time.Millisecond) // More commits than the library queues for a state machine.
+	}()
+	r.awaitHealth()
+	r.witness.wantEachRanOnce(t, r.Cluster, r.all[0], append(first, ids...), r.all[1], r.all[2])
+}

@@ -70,7 +70,7 @@ func (s Standing) outdoes(other Standing) advantage {
 		return noAdvantage
 	case s.Readiness < other.Readiness:
 		return readier
-	case otherTakes >= LateCommit && takes < otherTakes/2, otherTakes >= slowCommit && max(takes, s.SyncAsLeader) < otherTakes/4:
+	case otherTakes >= LateCommit && takes < otherTakes/2, otherTakes >= slowCommit && max(takes, s.SyncAsLeader) < otherTakes/3:
 		return quicker
 	case s.brokenLinks() < other.brokenLinks() && takes < max(slowCommit, 2*otherTakes):
 		return betterLinked

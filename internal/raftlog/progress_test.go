@@ -32,20 +32,19 @@ func TestALeaderThatIsTooSlowForRenewalsGivesWayThoughBothOthersWereSlowLately(t
 	c, w := run(t)
 	w.Load()
 	yielded := func(name string) bool { return c.Member(name).Standing().SyncAsLeader > 0 }
-	for i, sync := range []time.Duration{250 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond} {
-		slow := c.Names[i]
+	slowly := func() { time.Sleep(600 * time.Millisecond) }
+	for _, slow := range c.Names {
 		c.Await(slow+" to give way for its disk", func() bool {
 			if leader, _ := c.Status().Leader(); leader.Name == slow {
-				c.OnSync(slow, func() { time.Sleep(sync) })
+				c.OnSync(slow, slowly)
 			} else if leader.Name != "" && !yielded(slow) {
 				c.OnSync(slow, nil)
 				_ = c.Member(leader.Name).Log().HandOver(c.Context(), membertest.Peer(slow)) // It is tried again.
 			}
 			return yielded(slow) && !c.Member(slow).Leads()
 		})
-		if i == 2 {
-			awaitProblem(c, "a write to the disk of "+slow)
-		}
+		c.OnSync(slow, slowly)
+		awaitProblem(c, "a write to the disk of "+slow)
 		c.OnSync(slow, nil)
 		c.Settle()
 	}

@@ -1,12 +1,13 @@
 package scenario
 
 import (
-	"encoding/json"
 	"math"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
+
+	"sublet.example/sublet/api/apipb"
 )
 
 const (
@@ -123,8 +124,7 @@ func TestArrivalsBurstsAndRunTimes(t *testing.T) {
 	}
 	near(t, "share of the first line", small, 0.8, 0.01)
 	near(t, "GiB a core", s.Batch.GiBPerCore(), gib/cores, 0.01)
-	text, _ := json.Marshal(tasks[0].Spec)
-	near(t, "bytes of a spec", float64(len(text)), 1200, 200)
+	near(t, "bytes of a spec", float64(apipb.SpecSize(tasks[0].Spec)), 1100, 100)
 }
 
 func TestBacklogRefillsWithTheSameTasks(t *testing.T) {

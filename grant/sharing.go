@@ -26,6 +26,9 @@ const (
 	MaxPatience     = 24 * time.Hour
 )
 
+// MaxOvercommit is how many cores of requests a node may admit for each idle one, in a pool that overcommits.
+const MaxOvercommit = 2.5
+
 // DefaultSharing is the terms of a pool whose policy sets none.
 var DefaultSharing = Sharing{Patience: DefaultPatience}
 

@@ -50,7 +50,7 @@ type portion struct {
 	units int64
 }
 
-var uncapped = portion{1, math.MaxInt64}
+var uncapped = portion{grant.MaxOvercommit, math.MaxInt64}
 
 // limit is a cap and a reserve for each node.
 type limit struct {
@@ -84,6 +84,7 @@ func forms(cpu, memory portion, capacity grant.Resources) (shares, units grant.R
 
 func (l *limit) cap(capacity grant.Resources) grant.Resources {
 	shares, units := forms(l.capCPU, l.capMemory, capacity)
+	shares.Memory = min(shares.Memory, capacity.Memory) // Only CPU is overcommitted.
 	return shares.Min(units)
 }
 

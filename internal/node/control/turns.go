@@ -63,10 +63,19 @@ type turn struct {
 // Supply is the CPU that batch as a whole has.
 type Supply struct {
 	Cores     float64        // The node's.
+	Busy      float64        // The share of them that everything but batch uses.
 	Scarce    bool           // A container may be getting less than it wants.
 	Weighted  bool           // Batch has a weight, in place of idle priority.
 	Quota     grant.MilliCPU // Zero unless batch is using most of it.
 	OwedSince mono.Time      // As in [host.Limits].
+}
+
+// perThread returns the cores that one thread can get: at idle priority, only the gaps of one.
+func (s Supply) perThread() float64 {
+	if s.Weighted {
+		return 1
+	}
+	return 1 - s.Busy
 }
 
 // Need is what the containers that want more CPU need of batch as a whole.
@@ -104,7 +113,7 @@ func (t *Table) TakeTurns(now mono.Time, supply Supply) Need {
 	}
 	q.count(now, span.Seconds())
 	if supply.Quota > 0 {
-		q.deal(span.Seconds(), supply.Quota.Cores())
+		q.deal(span.Seconds(), supply)
 	}
 	for _, c := range t.containers {
 		c.heldUp.Store(c.State().Paused || slices.Contains(q.wanting, c))
@@ -177,7 +186,7 @@ func (q *turns) count(now mono.Time, span float64) {
 }
 
 // deal keeps the hindmost running, and as many more as it takes to use the quota. The rest sit out.
-func (q *turns) deal(span, quota float64) {
+func (q *turns) deal(span float64, supply Supply) {
 	if !slices.ContainsFunc(q.wanting, func(c *Container) bool { return c.standing.lead < -mostLag }) {
 		return
 	}
@@ -185,8 +194,8 @@ func (q *turns) deal(span, quota float64) {
 	var running float64
 	for _, c := range q.wanting {
 		s := &c.standing
-		s.out = running >= enoughRunning*quota && s.lead > -mostLag
-		running += max(float64(s.threads), s.used/span, min(1, c.Request.CPU.Cores()))
+		s.out = running >= enoughRunning*supply.Quota.Cores() && s.lead > -mostLag
+		running += max(s.used/span, supply.perThread()*max(float64(s.threads), min(1, c.Request.CPU.Cores())))
 	}
 }
 

@@ -27,12 +27,19 @@ func quota(l *Load) float64 {
 	if l.Span == 0 {
 		return 0
 	}
+	if l.RealTime {
+		return l.Capacity
+	}
 	// Luck in the readings grows with the root of the cores, and the drift of a load with the cores themselves.
 	needed := l.Spare + 0.4*l.Noise + l.Capacity/100
 	allowed := func(idle, ran, spare float64) float64 { return ran + (spare-needed)/l.toll(idle) }
 	// The last half second lowers it readily, and raises it only as far as luck can't explain.
 	least, most := allowed(l.Idle, l.ran, l.spareLately-l.Noise), allowed(l.Idle, l.ran, l.spareLately+l.Noise/5)
-	return min(max(allowed(l.Usual, l.ranUsually, l.spareUsually), least), most)
+	cores := min(max(allowed(l.Usual, l.ranUsually, l.spareUsually), least), most)
+	if cores > max(l.Idle, l.Usual)+l.Noise { // Batch may have all that is idle, so a quota would only cut into its bursts.
+		return l.Capacity
+	}
+	return cores
 }
 
 // toll returns the most spare cores that one more core of batch can take from services that leave so many idle.
@@ -102,7 +109,7 @@ func (b *breaker) follow(since, now mono.Time, l *Load) {
 func (b *breaker) step(now mono.Time, l *Load) {
 	since := now.Add(-duration(l.Span))
 	b.follow(since, now, l)
-	running := l.Batch >= l.Capacity/1000 || l.Limit > 0 && l.Batch > l.Limit/2
+	running := l.BatchRan() && !l.RealTime
 	if b.crowded = running && l.spareLately < l.Spare; !running {
 		return
 	}
@@ -118,7 +125,7 @@ func (b *breaker) step(now mono.Time, l *Load) {
 	}
 	// With no probe, noise may hide a bad step. Batch then runs for only so long at a time.
 	surely := l.spareNow+3*l.luck < l.Spare || (l.steady == 1 || l.jammed) && l.spareNow < l.Spare+2*l.Noise
-	hidden := min(l.spare, l.spareLately+l.Spare/2) < l.MostSpare+l.Noise || l.spareNow < l.Spare // A short spike hardly moves a mean.
+	hidden := min(l.spare, l.spareLately+l.Spare/2) < l.MostSpare+l.Noise/2 || l.spareNow < l.Spare // A short spike hardly moves a mean.
 	maybe := l.spareNow+2*l.luck < l.MostSpare || !l.Probed && hidden
 	if !surely && !maybe {
 		return

@@ -18,7 +18,7 @@ type ceiling struct {
 }
 
 func (c *ceiling) step(now mono.Time, l *Load) {
-	if l.spareNow < l.Spare && l.Batch >= l.Capacity/1000 {
+	if l.spareNow < l.Spare && l.BatchRan() && !l.RealTime {
 		c.tight[c.next].at, c.tight[c.next].cores = now, quota(l)
 		c.next = (c.next + 1) % len(c.tight)
 	}

@@ -22,6 +22,7 @@ type Load struct {
 
 	// Idle is the mean that everything but batch left over the last half second, and Usual over the last seconds.
 	Idle, Usual     float64
+	idleAtLeast     float64 // Over the last second, less what luck could have added.
 	ran, ranUsually float64 // By batch, likewise.
 	serving         float64 // By the services alone, over the last second.
 	steady          int     // The steps since the load last jumped. Idle goes back no further.
@@ -32,6 +33,16 @@ type Load struct {
 	// Noise is the standard deviation of one step's spare cores, over the last seconds. Requests come at random.
 	Noise float64
 	luck  float64 // The part of that which is no change in the load.
+}
+
+// BatchRan reports whether batch used enough in the last step to be blamed for anything. A kernel lets it have a little under
+// any limit, and that must not keep it stopped.
+func (l *Load) BatchRan() bool {
+	const leak = 0.1 // Cores.
+	if l.Limit == 0 {
+		return l.Batch >= max(leak, l.Capacity/1000)
+	}
+	return l.Batch > min(l.Limit/2, l.Capacity/1000)
 }
 
 // unused returns the cores that nobody used in the last step, or in the last half second if those are fewer.
@@ -50,6 +61,7 @@ type meter struct {
 	other       time.Duration // The part of rest that is no service's.
 	stalled     time.Duration // The services' mean CPU pressure.
 	instances   uint64        // A digest of the services that rest is summed over.
+	services    []serviceUse  // In the order of the last sample's.
 
 	readings                           int
 	idle, spare, ran, pressure, served steps
@@ -59,6 +71,27 @@ type meter struct {
 	undone    float64 // The share of changes that reverse the one before: two thirds for luck alone, and a half for drift.
 	learnt    float64 // From so many steps.
 	awake     float64 // The services' cores over the steps that coreNoise is from, up to one.
+}
+
+// serviceUse is one service's CPU counter, and its cores over about the last two seconds.
+type serviceUse struct {
+	counter time.Duration
+	cores   float64
+}
+
+// readServices begins again whenever the services change.
+func (m *meter) readServices(s *host.Sample, span time.Duration, same bool) {
+	const over = 2 * time.Second
+	if !same {
+		m.services = make([]serviceUse, len(s.Services))
+	}
+	for i := range s.Services {
+		use, counter := &m.services[i], s.Services[i].CPU
+		if same {
+			use.cores += (max(0, counter-use.counter).Seconds() - use.cores*span.Seconds()) / max(span, over).Seconds()
+		}
+		use.counter = counter
+	}
 }
 
 // steps is a second's readings, newest first.
@@ -95,7 +128,8 @@ func (m *meter) read(s *host.Sample, l *Load) bool {
 		m.served.add(l.Used - float64(s.OtherCPU-m.other)/float64(span))
 		l.serving = m.served.mean(min(m.readings, len(m.served)))
 	}
-	l.Queues, l.Capacity = queuesOf(s), s.Capacity.CPU.Cores()
+	m.readServices(s, span, known && instances == m.instances && len(m.services) == len(s.Services))
+	l.Queues, l.Capacity = queuesOf(s, m.services), s.Capacity.CPU.Cores()
 	l.Span, l.Batch = span.Seconds(), float64(max(0, s.BatchCPU-m.batch))/float64(span)
 	m.at, m.rest, m.other, m.batch, m.stalled, m.instances = s.At, rest, s.OtherCPU, s.BatchCPU, stalled, instances
 	if !known || m.readings == 0 || l.Capacity == 0 {
@@ -161,6 +195,7 @@ func (m *meter) smooth(l *Load) {
 	l.spareUsually += weight * (m.spare[0] - l.spareUsually)
 	l.Idle, l.ran = m.idle.mean(min(half, l.steady)), m.ran.mean(half)
 	l.spare, l.spareLately, l.spareNow = m.spare.mean(second), m.spare.mean(half), m.spare[0]
+	l.idleAtLeast = m.idle.mean(second) - 3*l.Noise/math.Sqrt(float64(second))
 	l.spareLeast = slices.Min(m.spare[:second])
 	if l.spareLately+(l.ran-l.ranUsually)*l.toll(l.Idle) < l.spareUsually-1.6*l.Noise { // The load has risen.
 		l.Usual, l.ranUsually, l.spareUsually = l.Idle, l.ran, l.spareLately+l.Noise/2

@@ -2,6 +2,8 @@ package envelope
 
 import (
 	"math"
+
+	"sublet.example/sublet/grant"
 )
 
 // allowance is how far, as a share of the machine, a minute's offers may average above the idle CPU as measured.
@@ -42,6 +44,10 @@ func (w *offerWindow) step(l *Load) {
 	w.most = min(idle+allowed+spare, 3*(idle-0.8*l.Noise))
 }
 
-// overcommitted bounds the offer of a pool that overcommits: 2.5 cores for each idle one, less a margin for the readings.
-// It is zero while nothing is known of the load.
-func overcommitted(l *Load) float64 { return min(l.Capacity, 2.3*max(0, l.surelyIdle()-l.Noise)) }
+// overcommitted bounds the offer of a pool that overcommits. It follows a jump in the load at once, and is zero while nothing
+// is known of the load.
+func overcommitted(l *Load) float64 {
+	const margin = 0.96
+	nearlyFull := 1.5 * (l.surelyIdle() - 1.5*l.Noise) // It binds only where noise is much of what seems idle.
+	return margin * grant.MaxOvercommit * max(0, min(l.idleAtLeast, l.Idle, nearlyFull))
+}

@@ -8,8 +8,10 @@ import (
 
 // Queues is what the services' latency asks of the machine.
 type Queues struct {
-	Probed bool    // Every service's latency is known.
-	Strain float64 // The worst p99 that a probe shows, as a share of its target.
+	Probed bool // Every service's latency is known.
+	// RealTime says that every service has real-time priority. The kernel then gives it any core of batch's at once, so it needs none spare.
+	RealTime bool
+	Strain   float64 // The worst p99 that a probe shows, as a share of its target.
 	// Spare is the cores that the services need beyond their use, going by their targets. MostSpare is what they may
 	// need, if some of the targets are not known.
 	Spare, MostSpare float64
@@ -19,17 +21,18 @@ type Queues struct {
 //
 // The 99th percentile of a wait is about 2.3 requests' work divided by the spare cores. A request's work is taken to be
 // an eighth of its target. Services wait for the same cores, so the most urgent may wait behind another's long requests.
-func queuesOf(s *host.Sample) Queues {
-	q := Queues{Probed: true}
+func queuesOf(s *host.Sample, use []serviceUse) Queues {
+	q := Queues{Probed: true, RealTime: len(s.Services) > 0}
 	const alike, unlike = 0.36, 2
 	var cores, requests, tightest float64
-	var all, workload float64 // Requested cores. Replicas are usually listed together.
+	var all, workload float64 // Cores in use. Replicas are usually listed together.
 	smallest := math.Inf(1)
 	var unknown bool
 	for i := range s.Services {
 		v := &s.Services[i]
-		all, workload, unknown = all+v.Request.CPU.Cores(), workload+v.Request.CPU.Cores(), unknown || v.P99Target <= 0
-		if workload > 0 && (i+1 == len(s.Services) || s.Services[i+1].Workload != v.Workload) {
+		q.RealTime = q.RealTime && v.RealTime
+		all, workload, unknown = all+use[i].cores, workload+use[i].cores, unknown || v.P99Target <= 0
+		if i+1 == len(s.Services) || s.Services[i+1].Workload != v.Workload {
 			smallest, workload = min(smallest, workload), 0
 		}
 		if q.Probed = q.Probed && v.P99 > 0; v.P99Target > 0 {
@@ -42,10 +45,9 @@ func queuesOf(s *host.Sample) Queues {
 	if q.Spare = alike; requests > 0 {
 		q.Spare = max(alike, min(bound, alike*tightest*cores/requests))
 	}
-	// No targets could ask for more than if the smallest workload were by far the most urgent, and used half as much of
-	// its request as the others.
-	if q.MostSpare = q.Spare; unknown {
-		q.MostSpare = max(q.Spare, min(bound, alike*(2*all/smallest-1)))
+	// No targets could ask for more than if the smallest workload were by far the most urgent.
+	if q.MostSpare = q.Spare; unknown && all > smallest {
+		q.MostSpare = max(q.Spare, min(bound, alike*all/smallest))
 	}
 	return q
 }

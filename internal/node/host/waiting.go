@@ -16,7 +16,7 @@ const (
 
 // WaitingSince returns a container's next [Container.WaitingSince], given its last. A host keeps that, so that it outlives the agent.
 func WaitingSince(now mono.Time, k *Container, last mono.Time) mono.Time {
-	if k.Denied <= MostDenied {
+	if k.Denied < 2*time.Minute/3-2*Step { // It has had a good minute, however long ago the count was made.
 		return 0
 	}
 	return cmp.Or(last, max(k.Started, now.Add(-time.Minute))) // It may have begun to fall behind as that minute did.

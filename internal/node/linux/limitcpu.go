@@ -111,7 +111,7 @@ func (c *crowding) watch(t *totals, capacity float64, limit grant.MilliCPU, stra
 }
 
 func (c *crowding) supply(now mono.Time, limit grant.MilliCPU, priority cgroup.Priority) control.Supply {
-	s := control.Supply{Cores: c.capacity, Scarce: now.Sub(c.scarceAt) < lately, Weighted: priority == cgroup.Lowest}
+	s := control.Supply{Cores: c.capacity, Busy: c.rest / c.capacity, Scarce: now.Sub(c.scarceAt) < lately, Weighted: priority == cgroup.Lowest}
 	if now.Sub(c.boundAt) < lately {
 		s.Quota = limit
 	}

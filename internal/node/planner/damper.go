@@ -1,5 +1,7 @@
 package planner
 
+import "cmp"
+
 const (
 	// turnShare is the part of the machine from which a rise and a fall make a turn.
 	turnShare = 0.05
@@ -13,6 +15,7 @@ const (
 // damper keeps an offer from flapping. It never delays a fall. It delays a rise only on a node that has used up its
 // turns, and only while the containers that are already there fill most of what the rise would offer.
 type damper struct {
+	worth float64 // Replaces worthShare, if it is set.
 	spent float64
 	low   float64 // The lowest offer since the last turn.
 	high  float64 // The highest, once it has risen from low. Otherwise zero.
@@ -30,7 +33,7 @@ func (t *damper) pass(offer, next, held, capacity float64) float64 {
 	if t.high == 0 && next-t.low <= height {
 		return next
 	}
-	if t.high == 0 && t.spent > turnBurst-1 && next-held < worthShare*next {
+	if t.high == 0 && t.spent > turnBurst-1 && next-held < cmp.Or(t.worth, worthShare)*next {
 		return min(offer, next)
 	}
 	t.high = max(t.high, next)

@@ -25,8 +25,8 @@ func (l load) saved() savedLoad { return savedLoad{float32(l.cpu), float32(l.mem
 func (l savedLoad) load() load { return load{float64(l[0]), float64(l[1])}.max(load{}) }
 
 func (p *lender) History() []byte {
-	s := saved{Format: historyFormat, Workloads: map[string]savedLoad{}, Life: p.habits.life, Passing: p.squeeze.dips.passing}
-	s.Dips = p.squeeze.dips.lengths
+	s := saved{Format: historyFormat, Workloads: map[string]savedLoad{}, Life: p.habits.life, Passing: p.dips.passing}
+	s.Dips = p.dips.lengths
 	for name, l := range p.meter.workloads {
 		s.Workloads[name] = l.saved()
 	}
@@ -58,7 +58,7 @@ func (p *lender) restore(history []byte) {
 		p.forecast.day[i] = l.load()
 	}
 	for _, length := range s.Dips {
-		p.squeeze.dips.remember(min(max(0, length), float32(lastingDip.Seconds())))
+		p.dips.remember(min(max(0, length), float32(lastingDip.Seconds())))
 	}
-	p.habits.life, p.squeeze.dips.passing = max(0, s.Life), s.Passing
+	p.habits.life, p.dips.passing = max(0, s.Life), s.Passing
 }

@@ -8,7 +8,6 @@ import (
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/mono"
 )
 
 // lender is the default Policy. It treats each resource by its nature. CPU comes back in an instant, so it is lent
@@ -19,12 +18,11 @@ type lender struct {
 	meter     meter
 	estimate  estimate
 	limiter   limiter
-	squeeze   squeeze // In a pool that does not overcommit.
-	thinner   thinner // In one that does.
-	filler    filler
+	dips      dips // Only idleOnly learns them, but they are saved under any terms.
 	collapser collapser
 	waiting   waiting
-	cpu       cpuOffer
+	cpu       cpuRule
+	state     cpuState
 	memory    memoryOffer
 	habits    habits
 	forecast  forecast
@@ -44,24 +42,24 @@ type second struct {
 	capacity  float64
 	used      float64
 	batch     float64
-	allowed   float64 // What batch had, or would have had if it had wanted it.
 	demand    float64
+	unproven  float64 // What new services count for beyond their use, in the last step.
 	available float64 // What the load allowed batch.
 	latest    float64 // The same, in the last step alone.
 }
 
-func (m *second) add(r *reading, demand, allowed, available float64) {
+func (m *second) add(r *reading, demand, available float64) {
 	m.span += r.span
-	m.capacity, m.latest = r.capacity, available
+	m.capacity, m.latest, m.unproven = r.capacity, available, r.unproven.cpu
 	weight := r.span / m.span
 	m.used += weight * (r.used - m.used)
 	m.batch += weight * (r.batch - m.batch)
-	m.allowed += weight * (allowed - m.allowed)
 	m.demand += weight * (demand - m.demand)
 	m.available += weight * (available - m.available)
 }
 
 func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision) {
+	p.keepTerms(d.Sharing)
 	p.habits.countExits(s.At, containers)
 	p.countDying(containers)
 	if p.meter.at == 0 {
@@ -76,18 +74,14 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	p.waiting.step(s.At, containers, p.bounds, p.bounds.Load.Limit > 0 && p.estimate.demand < busyAbove*r.capacity, d)
 	p.collapser.step(containers, &p.bounds.Node, d)
 	if fresh {
-		p.eachStep(s.At, r, b, d)
+		p.describe(s.At, containers, b, d)
+		p.eachStep(r, b, d)
 		if p.second.span > (time.Second - host.Step/2).Seconds() {
-			p.eachSecond(s, containers, b, room, d)
+			p.eachSecond(s, b, room, d)
 			d.Usage.Bound = p.bound(s, r, d)
 		}
 	}
-	p.cpu.offer = min(p.cpu.offer, floorTo(p.bounds.Offer.CPU.Cores(), grain(s.Capacity.CPU.Cores()/32)))
-	cores := p.cpu.offer
-	if d.Sharing.Overcommits() {
-		cores = p.filler.offer
-	}
-	d.Offer = grant.Resources{CPU: milli(cores), Memory: p.memory.step(room, grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
+	d.Offer = grant.Resources{CPU: milli(p.cpu.plan().offer), Memory: p.memory.step(room, grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
 	d.Limits.Memory = p.bounds.Idle
 }
 
@@ -109,23 +103,14 @@ func busyShare(k *host.Container) float64 {
 	return min(1, float64(k.Request.Memory)/float64(slowestFree)/host.Step.Seconds())
 }
 
-func (p *lender) eachStep(now mono.Time, r *reading, b batch, d *Decision) {
+func (p *lender) eachStep(r *reading, b batch, d *Decision) {
 	room := p.estimate.room()
 	speed := fill(max(0, p.allowed(r, b.held.cpu+p.dying)-p.dying), b.held.cpu)
 	p.dying = b.dying
 	limit, available := p.limiter.next(r, &p.estimate, &p.bounds.Load)
-	if b.victims && available < tightShare*room {
-		p.squeeze.hurtAt = now
-	}
-	p.squeeze.step(now, speed, r, available, b.held.cpu)
-	if d.Sharing.Overcommits() {
-		d.Evict = append(d.Evict, p.thinner.evict...)
-	} else {
-		d.Evict = append(d.Evict, p.squeeze.young...)
-	}
-	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
-	p.filler.step(now, r, speed, p.bounds.Offer.CPU.Cores())
-	p.second.add(r, p.estimate.demand, speed*b.held.cpu, available)
+	p.cpu.step(&p.state, r, speed, available)
+	d.Evict = append(d.Evict, p.cpu.plan().evict...)
+	p.second.add(r, p.estimate.demand, available)
 
 	d.Grower = r.grower
 	d.Limits.CPU, d.Usage.Reserve.CPU = milli(limit), milli(room-limit)
@@ -144,30 +129,16 @@ func (p *lender) allowed(r *reading, held float64) float64 {
 }
 
 // eachSecond does the work that needs no more than a second's resolution.
-func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch, room grant.Bytes, d *Decision) {
+func (p *lender) eachSecond(s *host.Sample, b batch, room grant.Bytes, d *Decision) {
 	m := &p.second
 	used := load{m.demand, p.bounds.Used.GiB()}
 	d.Usage.Requested = p.meter.learn(s)
 	p.habits.add(s, m, used.memory, b)
-	p.planCPU(s.At, containers, b, d)
+	p.cpu.eachSecond(&p.state, m, d)
 	p.memory.eachSecond(s, used.memory, room.GiB(), b, &p.habits)
 	d.Usage.Reserve.Memory = p.bounds.Reserve
 	p.forecast.eachSecond(s, used, p.habits.ramp.rate, d)
 	*m = second{}
-}
-
-// planCPU makes a second's evictions for CPU, and moves the offer of idle cores.
-func (p *lender) planCPU(now mono.Time, containers []host.Container, b batch, d *Decision) {
-	m, most := &p.second, p.bounds.Offer.CPU.Cores()
-	if !d.Sharing.Overcommits() {
-		d.Limits.OwedSince = 0
-		memoryFull := p.memory.offer.GiB()-b.held.memory < 2*b.size.memory
-		p.squeeze.eachSecond(now, containers, m, b, &p.habits, p.bounds.Cost, d)
-		p.cpu.eachSecond(now, m, most, b, &p.habits, p.squeeze.dips.frequent(now), memoryFull)
-		return
-	}
-	p.thinner.eachSecond(now, containers, m, b, d)
-	p.filler.eachSecond(m, p.cpu.level, min(p.habits.available.mean()*1.08, max(p.habits.availableNow, m.available)), most, b)
 }
 
 func (p *lender) bound(s *host.Sample, r *reading, d *Decision) link.Bound {
@@ -180,7 +151,7 @@ func (p *lender) bound(s *host.Sample, r *reading, d *Decision) link.Bound {
 		return link.BoundLatency
 	case !d.Outlook.Admits(grant.GiB, 0, 0):
 		return link.BoundLoan
-	case p.cpu.heldBack || p.memory.heldBack:
+	case p.cpu.plan().heldBack || p.memory.heldBack:
 		return link.BoundHistory
 	case unoffered && (p.bounds.Growth > 0 || p.memory.drift > 0):
 		return link.BoundForecast

@@ -14,6 +14,8 @@ const (
 	startling = 2.5
 	// The margins for not knowing the next step's demand, in standard deviations.
 	likelyWidths, rareWidths = 2, 4
+	// sureWidths keeps a second's mean of the spare cores clear of the breaker's own margin, which is a half.
+	sureWidths = 0.8
 	// jamPressure is the CPU pressure at which a hot machine's services count as jammed.
 	jamPressure = 0.3
 	// pressureOver is the seconds over which pressure is averaged. One step's reading is often twice the mean.
@@ -47,6 +49,10 @@ type limiter struct {
 
 // next returns the limit, and the cores that batch can get under it, flinches aside.
 func (l *limiter) next(r *reading, d *estimate, load *envelope.Load) (limit, available float64) {
+	if load.RealTime {
+		*l = limiter{limit: r.capacity}
+		return l.limit, d.room()
+	}
 	strain := usualStrain
 	if r.slowest > 0 {
 		strain = max(leastStrain, r.slowest)
@@ -58,18 +64,18 @@ func (l *limiter) next(r *reading, d *estimate, load *envelope.Load) (limit, ava
 	}
 	// Without a probe, the breaker stops batch half of the time unless the spare cores are beyond doubt. Leave that many,
 	// where it costs less.
-	spare := tail
-	if sure := load.MostSpare + load.Noise; !load.Probed && d.leaving(sure) > 0.4*d.leaving(tail) {
-		spare = max(tail, sure/1.1)
+	sure := load.MostSpare + sureWidths*load.Noise
+	if load.Probed || d.leaving(sure) < 0.4*d.leaving(tail) {
+		sure = 0
 	}
 	l.heed(r)
-	available = l.choose(r, d, spare)
-	l.react(r, d, tail)
+	available = l.choose(r, d, tail, sure)
+	l.react(r, d, tail, load.BatchRan())
 	return l.limit, available
 }
 
-// choose sets the limit for the demand that is expected.
-func (l *limiter) choose(r *reading, d *estimate, tail float64) (available float64) {
+// choose sets the limit that leaves tail cores spare at the demand that may come, and sure cores at the present one.
+func (l *limiter) choose(r *reading, d *estimate, tail, sure float64) (available float64) {
 	// The tail must fit what is likely. One step alone can do with half of it, but that must fit what is rare.
 	now, next, doubt := d.crowd, d.plus(d.rise), d.doubt()
 	likely, rare := next.plus(likelyWidths*doubt), next.plus(rareWidths*doubt)
@@ -82,19 +88,22 @@ func (l *limiter) choose(r *reading, d *estimate, tail float64) (available float
 	if !l.quiet || l.wary {
 		l.limit = min(likely.leaving(likelySpare), rare.leaving(rareSpare))
 	}
+	if sure > 0 && now.spare(now.room()) < sure {
+		l.limit = min(l.limit, now.leaving(sure))
+	}
 	return min(l.limit, now.room())
 }
 
 // react stops batch after a step that was too tight. Use can't pass what is there, so such a step may hide more demand
 // than it shows, and batch waits until the load has shown itself.
-func (l *limiter) react(r *reading, d *estimate, tail float64) {
+func (l *limiter) react(r *reading, d *estimate, tail float64, ran bool) {
 	tight := func(c crowd) bool { return c.spare(min(r.batch, c.room())) < tail }
 	full := r.capacity-r.used-r.batch < tail // Only then is one step's pressure proof enough.
 	jammed := l.pressure > jamPressure || full && r.pressure-l.ownPressure > jamPressure
 	distressed := r.used > 0.7*r.capacity && (r.strain > 1 || jammed)
 	startled := d.surprise > startling && tight(d.asRead())
 	switch {
-	case r.batch <= 0:
+	case !ran:
 	case distressed || tight(d.last()):
 		l.flinch = flinchFor
 	case startled: // It is probably the luck of arrivals, and one more step will tell.

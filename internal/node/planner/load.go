@@ -43,6 +43,7 @@ func floorTo(v, step float64) float64 { return max(0, math.Floor(v/step)*step) }
 // batch is what the containers that are not yet dying add up to.
 type batch struct {
 	held    load
+	paused  float64       // The cores of held that are waiting for memory.
 	dying   float64       // The cores that the others take until their memory is back.
 	victims bool          // Some of those were killed.
 	size    load          // Of the container that a core or a GiB typically belongs to.
@@ -56,6 +57,9 @@ func sum(now mono.Time, containers []host.Container) (b batch) {
 			r := loadOf(k.Request)
 			b.held = load{b.held.cpu + r.cpu, b.held.memory + r.memory}
 			b.size = load{b.size.cpu + r.cpu*r.cpu, b.size.memory + r.memory*r.memory}
+			if k.Paused {
+				b.paused += r.cpu
+			}
 			age += r.cpu * float64(now.Sub(k.Started))
 		} else if k.Phase == host.Dying {
 			b.dying += busyShare(k)

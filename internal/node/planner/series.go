@@ -74,3 +74,10 @@ func (o *odometer) at(t mono.Time) float64 {
 	size := int64(len(o.marks))
 	return o.marks[(int64(t)/int64(host.Step)+1+size)%size]
 }
+
+// speed returns the mean over about so long until the last step.
+func (o *odometer) speed(over time.Duration) float64 {
+	from := o.now.Add(-over - host.Step/2)
+	mark := (int64(from)/int64(host.Step) + 1) * int64(host.Step)
+	return (o.reading - o.at(from)) / o.now.Sub(mono.Time(mark)).Seconds()
+}

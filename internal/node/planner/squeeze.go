@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"fmt"
 	"math"
 	"time"
 
@@ -38,7 +37,7 @@ type squeeze struct {
 	latest    float64 // The same, as of this step.
 	cores     minute  // The same in each second.
 	settled   int     // The seconds since that last jumped.
-	dips      dips
+	dips      *dips
 	futures   []future  // Kept only for its memory.
 	hurtAt    mono.Time // When a victim may last have hurt.
 	// young is the last second's evictions of young containers. The envelope may put them off, so each step asks again.
@@ -60,10 +59,6 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 	q.speeds.add(speed, 1)
 	q.record(m)
 	waiting := q.dips.shouldPass(now) && h.available.mean() >= healthy*b.held.cpu
-	readings := func() string {
-		return fmt.Sprintf("services used %.1f cores and left %.1f for the %.1f that batch requested, "+
-			"too little for each container to get a third%s", m.used, m.available, b.held.cpu, d.Blame())
-	}
 	if q.young = q.young[:0]; now.Sub(q.hurtAt) < restFor {
 		return
 	}
@@ -76,7 +71,7 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 		}
 	}
 	for _, i := range young {
-		d.Add(&containers[i], container.ReclaimedCPU, readings(), 0)
+		d.Add(&containers[i], container.ReclaimedCPU, tooLittleForAll(m, b, d), 0)
 		q.young = append(q.young, d.Evict[len(d.Evict)-1])
 	}
 	fast := min(q.available, m.available) > healthy*b.held.cpu && q.speeds.mean() > 0.45
@@ -87,7 +82,7 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 	q.futures = q.dips.endings(lasting(q.futures[:0], &steady, sway(&q.cores, m.capacity)), now, &steady)
 	c := crunch{speeds: &q.speeds, containers: containers, size: d.live, oldest: now.Sub(containers[0].Started), exitRate: h.exitRate(), teardown: teardown / b.held.cpu}
 	for _, i := range c.victims(q.futures) {
-		d.Add(&containers[i], container.ReclaimedCPU, readings(), cpuNotice)
+		d.Add(&containers[i], container.ReclaimedCPU, tooLittleForAll(m, b, d), cpuNotice)
 	}
 }
 

@@ -1,0 +1,93 @@
+package planner
+
+import (
+	"fmt"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// cpuRule decides how many cores of requests a node admits, and which containers it evicts to speed up the rest. A pool's
+// terms choose it. Batch's limit is no part of it: that protects the services, and is the same under any terms.
+type cpuRule interface {
+	// step is called with each reading, and makes the changes that can't wait.
+	step(c *cpuState, r *reading, speed, available float64)
+	// eachSecond makes the rest. Containers that it adds to d are evicted, if the envelope allows that now.
+	eachSecond(c *cpuState, m *second, d *Decision)
+	plan() cpuPlan
+}
+
+// cpuPlan is what a cpuRule wants until it is next called.
+type cpuPlan struct {
+	offer    float64
+	heldBack bool                // The offer is under what the present load would allow.
+	evict    []envelope.Eviction // The envelope may put these off, so each step asks again.
+}
+
+// cpuState is what the rest of the planner tells a cpuRule.
+type cpuState struct {
+	now        mono.Time
+	containers []host.Container
+	batch
+	estimate   *estimate
+	habits     *habits
+	mostOffer  float64 // The envelope's bound.
+	teardown   float64 // The core-seconds that freeing all of batch's memory would take.
+	sweepers   float64 // The threads that are making containers' pages huge, out of batch's CPU.
+	memoryFull bool    // No more containers fit anyway.
+}
+
+// describe brings the cpuState up to date, once d has this step's sweeps.
+func (p *lender) describe(now mono.Time, containers []host.Container, b batch, d *Decision) {
+	p.state = cpuState{
+		now: now, containers: containers, batch: b, estimate: &p.estimate, habits: &p.habits,
+		mostOffer: p.bounds.Offer.CPU.Cores(), teardown: p.bounds.Cost, memoryFull: p.memory.offer.GiB()-b.held.memory < 2*b.size.memory,
+	}
+	for _, own := range d.Limits.Containers {
+		if own.Collapse {
+			p.state.sweepers++
+		}
+	}
+}
+
+// keepTerms replaces the rule if the pool's terms now ask for the other.
+func (p *lender) keepTerms(terms grant.Sharing) {
+	switch _, overcommitting := p.cpu.(*overcommit); {
+	case p.cpu != nil && overcommitting == terms.Overcommits():
+	case terms.Overcommits():
+		p.cpu = &overcommit{depth: 1, damper: damper{worth: 0.45}}
+	default:
+		p.cpu = &idleOnly{squeeze: squeeze{dips: &p.dips}}
+	}
+}
+
+// idleOnly is the cpuRule of a pool with "overcommit: false". It offers the idle cores, and keeps each container's third at any load.
+type idleOnly struct {
+	offer   cpuOffer
+	squeeze squeeze
+}
+
+func (p *idleOnly) step(c *cpuState, r *reading, speed, available float64) {
+	if c.victims && available < tightShare*c.estimate.room() {
+		p.squeeze.hurtAt = c.now
+	}
+	p.squeeze.step(c.now, speed, r, available, c.held.cpu)
+	p.offer.step(c.now, r, c.estimate, min(available, c.held.cpu))
+	p.offer.offer = min(p.offer.offer, floorTo(c.mostOffer, grain(r.capacity/32)))
+}
+
+func (p *idleOnly) eachSecond(c *cpuState, m *second, d *Decision) {
+	d.Limits.OwedSince = 0
+	p.squeeze.eachSecond(c.now, c.containers, m, c.batch, c.habits, c.teardown, d)
+	p.offer.eachSecond(c.now, m, c.mostOffer, c.batch, c.habits, p.squeeze.dips.frequent(c.now), c.memoryFull)
+}
+
+func (p *idleOnly) plan() cpuPlan { return cpuPlan{p.offer.offer, p.offer.heldBack, p.squeeze.young} }
+
+// tooLittleForAll is the detail of an eviction that is to speed up the other containers.
+func tooLittleForAll(m *second, b batch, d *Decision) string {
+	return fmt.Sprintf("services used %.1f cores and left %.1f for the %.1f that batch requested, too little for each container to get a third%s",
+		m.used, m.available, b.held.cpu, d.Blame())
+}

@@ -1,0 +1,156 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// A container's speed is the share of its CPU request that it gets. It is owed a third.
+const (
+	// Under slowSpeed a node admits nothing, and a calm one begins to think of evicting.
+	slowSpeed = 0.35
+	// From ampleSpeed it admits again. Evictions aim for it too.
+	ampleSpeed = 0.4
+	// The offer is never so large that containers would get under offerSpeed, or a mean of choppySpeed between frequent dips.
+	offerSpeed, choppySpeed = 0.44, 0.43
+	// mostBehind is how many seconds containers may fall behind ampleSpeed on a calm node. At 4, a minute would show under a third.
+	mostBehind = 3
+	// busyAbove is the services' share of the node from which containers are owed nothing: two thirds, and a margin for the estimate.
+	busyAbove = 0.68
+)
+
+// overcommit is the default cpuRule. It admits requests until the idle cores are full, and lets containers wait out a surge.
+//
+// A thread at idle priority gets only the gaps of one core, so it takes about a thread on every core to fill them. How many
+// requests that is depends on the tasks, so a feedback loop corrects the guess.
+type overcommit struct {
+	cpuPlan
+	depth     float64 // The correction: one for tasks with a busy thread for each core that they request.
+	available float64 // The cores that batch may use, over the last seconds.
+	threads float64 // The threads that it takes to fill them, likewise.
+	mostOffer float64 // The envelope's bound, likewise.
+	odometer  odometer
+	slowAt    mono.Time // When some admitted work was last short of its third.
+	choppyAt mono.Time // When that last happened for the second time in a minute.
+	behind    float64   // See mostBehind.
+	damper    damper
+}
+
+func (p *overcommit) plan() cpuPlan { return p.cpuPlan }
+
+func (p *overcommit) step(c *cpuState, r *reading, speed, _ float64) {
+	p.odometer.advance(c.now, fill(speed*c.held.cpu, c.held.cpu-c.paused+c.sweepers))
+	if min(p.odometer.speed(1500*time.Millisecond), p.odometer.speed(2*time.Second)) < slowSpeed && c.held.cpu > 0 || slices.ContainsFunc(c.containers, heldByPause) {
+		if gap := c.now.Sub(p.slowAt); gap > 3*time.Second && gap < time.Minute {
+			p.choppyAt = c.now
+		}
+		p.offer, p.slowAt = 0, c.now
+	} else if p.offer > c.mostOffer {
+		p.offer = floorTo(0.95*c.mostOffer, grain(r.capacity/32))
+	}
+}
+
+func heldByPause(k host.Container) bool {
+	return k.Paused && k.WaitingSince != 0 && k.Phase < host.Dying
+}
+
+func (p *overcommit) eachSecond(c *cpuState, m *second, d *Decision) {
+	follow(&p.available, m.available-m.unproven, m.capacity/12)
+	follow(&p.threads, (m.available-m.unproven)/perThread(m), m.capacity/12)
+	follow(&p.mostOffer, c.mostOffer, m.capacity/5)
+	p.learn(c, m)
+	p.moveOffer(c, m)
+	p.thin(c, m, d)
+}
+
+// follow smooths a second's reading, but takes a jump at once.
+func follow(mean *float64, v, jump float64) {
+	ease(mean, v, 1, 3)
+	*mean = min(max(*mean, v-jump), v+jump)
+}
+
+// perThread is the share of a core that one thread gets at idle priority: 0.6 beside a load of 45%, and 0.2 beside 90%.
+func perThread(m *second) float64 { return 1 - 0.9*min(1, m.demand/m.capacity) }
+
+// wanted returns the requests that should fill the cores that batch may use.
+func (p *overcommit) wanted(c *cpuState, m *second) float64 {
+	requests := min(max(p.depth*p.threads, p.available), p.available/offerSpeed)
+	if p.choppy(c.now) { // The gaps between the dips must make up for them.
+		return min(requests, c.habits.available.mean()/choppySpeed)
+	}
+	return requests
+}
+
+func (p *overcommit) choppy(now mono.Time) bool {
+	return p.choppyAt != 0 && now.Sub(p.choppyAt) < 5*time.Minute
+}
+
+// mayRise reports whether the admitted work is fast enough for more. Between frequent dips, those that wait must first have
+// had a good minute, or their patience would run out.
+func (p *overcommit) mayRise(c *cpuState) bool {
+	if p.slowAt == c.now || p.choppy(c.now) && slices.ContainsFunc(c.containers, func(k host.Container) bool { return waited(c.now, &k) > 2*time.Minute }) {
+		return false
+	}
+	return p.odometer.speed(time.Second) > ampleSpeed || c.held.cpu == 0
+}
+
+func waited(now mono.Time, k *host.Container) time.Duration {
+	if k.WaitingSince == 0 || k.Phase >= host.Dying {
+		return 0
+	}
+	return now.Sub(k.WaitingSince)
+}
+
+// learn works out, while cores stay unused, how many requests like the present ones would fill them. A full node shows nothing,
+// so it tries with slowly fewer.
+func (p *overcommit) learn(c *cpuState, m *second) {
+	const full, fade, gain = 0.975, 0.004, 0.3
+	usable, running := min(m.capacity-m.used, m.available), c.held.cpu-c.paused
+	switch {
+	case usable <= 0 || running <= 0 || p.offer == 0:
+	case m.batch < full*usable:
+		needed := running * min(usable/m.batch, 2) * perThread(m) / usable
+		p.depth += gain * fill(running, p.offer) * (min(needed, perThread(m)/offerSpeed+0.1) - p.depth)
+	default:
+		p.depth = max(p.depth-fade, perThread(m))
+	}
+}
+
+func (p *overcommit) moveOffer(c *cpuState, m *second) {
+	step := grain(m.capacity / 32)
+	want, next := floorTo(min(p.wanted(c, m)+c.paused+step/2, 0.95*p.mostOffer, c.mostOffer), step), p.offer
+	if want > p.offer && p.mayRise(c) || want < 0.8*p.offer-step {
+		next = want
+	}
+	p.offer = p.damper.pass(p.offer, next, c.held.cpu, m.capacity)
+	p.heldBack = p.offer < next
+}
+
+// thin evicts as many containers as it takes for the rest to have their third, while the node is calm. In a surge they wait, and
+// the envelope ends that when their patience is over.
+func (p *overcommit) thin(c *cpuState, m *second, d *Decision) {
+	p.evict = p.evict[:0]
+	credited := p.odometer.speed(time.Second)
+	if m.demand > busyAbove*m.capacity {
+		credited, d.Limits.OwedSince = 1, c.now
+	}
+	p.behind = min(max(0, p.behind+ampleSpeed-credited), 2*mostBehind)
+	speed := max(p.odometer.speed(time.Second), p.odometer.speed(4*time.Second))
+	if p.behind < mostBehind || speed >= slowSpeed {
+		return
+	}
+	// One that sleeps is not slow, and its leaving would speed up nobody.
+	hungry := envelope.Size(d.live).If(func(k *host.Container) bool { return !k.Paused && k.Denied > min(c.now.Sub(k.Started), time.Minute)/4 })
+	excess := grant.Resources{CPU: milli((c.held.cpu - c.paused) * (1 - speed/ampleSpeed))}
+	chosen := envelope.Orders{Evict: p.evict}
+	for _, i := range envelope.Victims(c.containers, excess, hungry) {
+		chosen.Add(&c.containers[i], container.ReclaimedCPU, tooLittleForAll(m, c.batch, d), cpuNotice)
+	}
+	p.evict = chosen.Evict
+}

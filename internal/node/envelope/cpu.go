@@ -10,7 +10,8 @@ import (
 func (e *Envelope) mostCPUOffer(now mono.Time) grant.MilliCPU {
 	cores := e.offers.most
 	if e.sharing.Overcommits() {
-		cores = overcommitted(&e.Load)
+		const margin = 0.98
+		cores = margin * grant.MaxOvercommit * e.Load.IdleAtLeast()
 	}
 	if e.breaker.spell.open(now) { // What victims take from the services passes for idle.
 		cores = min(cores, max(e.offers.offered, e.breaker.clearing()))
@@ -20,7 +21,7 @@ func (e *Envelope) mostCPUOffer(now mono.Time) grant.MilliCPU {
 
 // clampCPU leaves the services their spare cores, beside the victims, whom no quota holds.
 func (e *Envelope) clampCPU(s *host.Sample, v victims, l *host.Limits) {
-	l.CPU = min(l.CPU, milli(min(quota(&e.Load), e.ceiling.at(s.At))), s.Capacity.CPU)
+	l.CPU = min(l.CPU, milli(e.breaker.quota(&e.Load)), s.Capacity.CPU)
 	e.breaker.taken = 0
 	if l.Hurry {
 		e.breaker.taken = min(v.Busy, e.Cores)

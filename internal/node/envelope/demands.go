@@ -70,7 +70,7 @@ func (p *plan) forOverdraft(all []reclaim.Demand) []reclaim.Demand {
 	if p.Load.Span == 0 { // Nothing has been read since a gap.
 		return all
 	}
-	most := milli(3 * p.Load.surelyIdle())
+	most := milli(3 * p.Load.SurelyIdle())
 	if p.sharing.Overcommits() || max(Allocated(p.containers).CPU, milli(p.offers.offered)) <= most && p.breaker.debt == 0 {
 		p.borneAt = p.now
 	}

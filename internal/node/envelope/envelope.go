@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/headroom"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/reclaim"
 	"sublet.example/sublet/mono"
@@ -19,7 +20,7 @@ import (
 // Bounds is the machine as the envelope reads it.
 type Bounds struct {
 	reclaim.Node
-	Load Load
+	Load headroom.Load
 	// Starts is how many containers the loan could take before the next look.
 	Starts int
 	// Offer is the most that may be offered.
@@ -30,9 +31,8 @@ type Bounds struct {
 type Envelope struct {
 	Bounds
 
-	meter   meter
+	meter   headroom.Meter
 	breaker breaker
-	ceiling ceiling
 	offers  offerWindow
 	growth  growth
 	room    room
@@ -68,11 +68,10 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	}
 	e.breaker.pass(s, gap)
 	e.lookedAt, e.batchMemory = s.At, s.BatchMemory
-	if e.meter.read(s, &e.Load) {
+	if e.meter.Read(s, &e.Load) {
 		e.Load.Limit = e.last.CPU.Cores()
 		e.breaker.step(s.At, &e.Load)
 		e.offers.step(&e.Load)
-		e.ceiling.step(s.At, &e.Load)
 	}
 	e.Frugal = e.breaker.spell.open(s.At) || e.last.Hurry
 	e.Read(s, containers, e.worstSurge(s, drowsyUnder))
@@ -99,7 +98,7 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 
 	// A service that was let go sooner would start behind what the victims had queued.
 	// Agent and keeper don't know each other's debt, but both see a machine with no core left.
-	full := e.breaker.open(s.At) && e.Load.unused() < e.Load.Spare/2 || e.Load.Span == 0 && s.BatchCPU > 0
+	full := e.breaker.open(s.At) && e.Load.Unused() < e.Load.Spare/2 || e.Load.Span == 0 && s.BatchCPU > 0
 	behind := full || victims.killed > 0 || e.last.Clearing && (victims.Count > 0 || e.breaker.debt > 0)
 	l.Clearing = e.Holding && (!e.Fitted() || r.putOff || behind)
 	e.breaker.shut = e.breaker.shut || l.Clearing
@@ -144,7 +143,7 @@ func (e *Envelope) clearTime(deadline Deadline) time.Duration {
 // the budget is for the race alone.
 func (e *Envelope) bracing(allocated grant.Bytes) bool {
 	inSight := e.Grown(RoundEvery) > e.Idle-allocated && e.Growth*RoundEvery.Seconds() > float64(e.Idle-e.batchMemory/2)
-	return inSight && e.atRisk > e.Budget/3 && e.Load.spareLeast < e.Load.Spare+2*e.Load.Noise
+	return inSight && e.atRisk > e.Budget/3 && e.Load.NearlyTight()
 }
 
 // bearable is the core-seconds of teardown that the services can bear in one round, at their present load.
@@ -162,7 +161,7 @@ func (e *Envelope) hurts(cores float64) bool {
 // idlePace is the share of a core that a victim gets at idle priority: little more than its own core's gaps.
 func (e *Envelope) idlePace() float64 { return e.paceWith(e.breaker.idle) }
 
-func (e *Envelope) paceWith(idle float64) float64 { return min(1, 0.1+0.9*idle/e.Cores) }
+func (e *Envelope) paceWith(idle float64) float64 { return headroom.PerThread(1 - idle/e.Cores) }
 
 func milli(cores float64) grant.MilliCPU { return grant.MilliCPU(max(0, cores) * float64(grant.Core)) }
 

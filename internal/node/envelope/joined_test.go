@@ -5,17 +5,18 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/headroom"
 	"sublet.example/sublet/internal/node/host"
 )
 
 func TestServicesThatWakeAreNotTakenToBeAsQuietAsInTheirSleep(t *testing.T) {
 	m := newMachine(size(2, 8), size(2, 7))
 	m.used = 0
-	if m.run(600); m.Load.Noise > usualNoise/10 {
+	if m.run(600); m.Load.Noise > headroom.UsualNoise/10 {
 		t.Fatalf("asleep, the noise is %.2f cores", m.Load.Noise)
 	}
 	m.used = 1.94
-	if m.run(20); m.Load.Noise < usualNoise {
+	if m.run(20); m.Load.Noise < headroom.UsualNoise {
 		t.Errorf("on a machine too full to show it, the noise is taken to be %.2f cores", m.Load.Noise)
 	}
 }

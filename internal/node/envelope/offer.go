@@ -3,13 +3,13 @@ package envelope
 import (
 	"math"
 
-	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/headroom"
 )
 
 // allowance is how far, as a share of the machine, a minute's offers may average above the idle CPU as measured.
 const allowance = 0.0425
 
-// offerWindow bounds the offer of CPU, so that no minute's mean passes what was idle by a twentieth of the machine.
+// offerWindow bounds the offer of a pool that does not overcommit, so that no minute's mean passes what was idle by a twentieth of the machine.
 type offerWindow struct {
 	offered float64 // Since the last step.
 	most    float64
@@ -18,7 +18,7 @@ type offerWindow struct {
 	excesses           [60]float32 // Of each earlier one, newest first: what was offered, less idle and the allowance.
 }
 
-func (w *offerWindow) step(l *Load) {
+func (w *offerWindow) step(l *headroom.Load) {
 	idle, allowed := l.Capacity-l.Used, allowance*l.Capacity-l.Noise/5
 	if l.Usual < l.Noise {
 		allowed -= l.Noise / 5
@@ -42,12 +42,4 @@ func (w *offerWindow) step(l *Load) {
 		debt += float64(excess)
 	}
 	w.most = min(idle+allowed+spare, 3*(idle-0.8*l.Noise))
-}
-
-// overcommitted bounds the offer of a pool that overcommits. It follows a jump in the load at once, and is zero while nothing
-// is known of the load.
-func overcommitted(l *Load) float64 {
-	const margin = 0.96
-	nearlyFull := 1.5 * (l.surelyIdle() - 1.5*l.Noise) // It binds only where noise is much of what seems idle.
-	return margin * grant.MaxOvercommit * max(0, min(l.idleAtLeast, l.Idle, nearlyFull))
 }

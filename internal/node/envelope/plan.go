@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sublet.example/sublet/internal/node/headroom"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/reclaim"
 	"sublet.example/sublet/mono"
@@ -54,7 +55,7 @@ const batchShare = 0.8
 // perBatch returns the cost that each later batch of kills is counted on for. Containers that still run may never fall due,
 // so more is risked for them, while the services could bear much more.
 func (p *plan) perBatch() float64 {
-	if p.Load.ranUsually > Allocated(p.containers).CPU.Cores()/5 {
+	if p.Load.BatchUsually > Allocated(p.containers).CPU.Cores()/5 {
 		return batchShare * max(p.Budget, p.bearable()/2)
 	}
 	return batchShare * p.Budget
@@ -137,7 +138,7 @@ func (p *plan) bringForward(waiting []reclaim.Victim) bool {
 	idle, end := max(b.idle-p.Load.Noise/2, b.floor), b.spell.last.Sub(p.now)
 	if harm := p.harm(dying.Batch, b.debt, idle); harm > 0 {
 		end = harm - host.Step
-	} else if p.Load.steady < 2 || b.spell.inherited { // The step of a jump shows the load as batch made it. The age of an inherited one is not known.
+	} else if p.Load.Steady < 2 || b.spell.inherited { // The step of a jump shows the load as batch made it. The age of an inherited one is not known.
 		return false
 	}
 	latest := left - end - time.Second // What would be left, were the kills forced at the last moment.
@@ -159,7 +160,7 @@ func (p *plan) bringForward(waiting []reclaim.Victim) bool {
 	// More growth is only a risk. Kills against it are worth making only if the slowdown is sure, and so is its beginning.
 	const young = 6 // Steps.
 	all := certain
-	if end >= 0 && dying.Count > 0 || p.Load.steady <= young && left > reclaim.Recovery-young*host.Step {
+	if end >= 0 && dying.Count > 0 || p.Load.Steady <= young && left > reclaim.Recovery-young*host.Step {
 		all = p.forestall(certain, idle, latest, end >= 0 && dying.killed > 0)
 	}
 	if len(all) == len(p.taken) {
@@ -272,6 +273,6 @@ func (p *plan) crowding(v victims) bool {
 	}
 	const dearer = 3
 	idly := count * p.idlePace()
-	felt := idly * (1 + mostInterference/2*(p.Cores-idle)/idle) // Each makes the services' work dearer.
+	felt := idly * (1 + headroom.MostInterference/2*(p.Cores-idle)/idle) // Each makes the services' work dearer.
 	return count > 0 && (p.hurts(felt) || p.breaker.crowded && p.hurts(dearer*idly))
 }

@@ -75,7 +75,7 @@ func (e *Envelope) worstSurge(s *host.Sample, asleep float64) reclaim.Surge {
 	for i := range s.Services {
 		held = held || s.Services[i].Held
 	}
-	if e.Load.Span > 0 && e.Load.serving < asleep*e.Load.Capacity && !held && s.Unannounced.IsZero() {
+	if e.Load.Span > 0 && e.Load.Serving < asleep*e.Load.Capacity && !held && s.Unannounced.IsZero() {
 		worst.Growth, worst.LeastBudget = min(worst.Growth, gradualGrowth), asleepBudget
 	}
 	return worst

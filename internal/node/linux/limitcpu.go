@@ -9,7 +9,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/control"
-	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/headroom"
 	"sublet.example/sublet/mono"
 )
 
@@ -64,7 +64,7 @@ func (e *enforcer) limitCPU(now mono.Time, limit grant.MilliCPU, owedSince mono.
 func (c *crowding) deliver(now mono.Time, limit grant.MilliCPU, need control.Need) (grant.MilliCPU, cgroup.Priority) {
 	gaps := 1 - c.rest/c.capacity
 	ration := min(limit.Cores(), rationShare*(c.capacity-c.rest))
-	weighted := min(ration, limit.Cores()*(1-envelope.Yielded(1-gaps)))
+	weighted := min(ration, limit.Cores()*(1-headroom.Yielded(1-gaps)))
 	if need.Behind && ration >= leastSpeed*need.Wanted {
 		c.behindAt = now
 	}

@@ -3,7 +3,7 @@ package planner
 import (
 	"math"
 
-	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/headroom"
 )
 
 // crowd is a machine with so much demand on it, and says what batch would do to the services there.
@@ -35,7 +35,7 @@ func (c crowd) room() float64 { return max(0, c.capacity-c.demand) / (1 + c.burd
 
 // cost is the cores that the services can't count on, for each of so many cores of batch.
 func (c crowd) cost(batch float64) float64 {
-	return 1 + c.burden() - envelope.Yielded((c.demand+c.burden()*batch)/c.capacity)
+	return 1 + c.burden() - headroom.Yielded((c.demand+c.burden()*batch)/c.capacity)
 }
 
 // spare is the cores that the services can count on beyond their use, beside so much batch.

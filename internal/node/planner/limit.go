@@ -1,6 +1,8 @@
 package planner
 
-import "sublet.example/sublet/internal/node/envelope"
+import (
+	"sublet.example/sublet/internal/node/headroom"
+)
 
 const (
 	// tailCores sizes the spare cores that a service's queue needs. The 99th percentile of the wait is about
@@ -48,7 +50,7 @@ type limiter struct {
 }
 
 // next returns the limit, and the cores that batch can get under it, flinches aside.
-func (l *limiter) next(r *reading, d *estimate, load *envelope.Load) (limit, available float64) {
+func (l *limiter) next(r *reading, d *estimate, load *headroom.Load) (limit, available float64) {
 	if load.RealTime {
 		*l = limiter{limit: r.capacity}
 		return l.limit, d.room()
@@ -102,9 +104,10 @@ func (l *limiter) react(r *reading, d *estimate, tail float64, ran bool) {
 	jammed := l.pressure > jamPressure || full && r.pressure-l.ownPressure > jamPressure
 	distressed := r.used > 0.7*r.capacity && (r.strain > 1 || jammed)
 	startled := d.surprise > startling && tight(d.asRead())
+	leapt := d.surprise > jumpAlarm && tight(d.asRead().plus(3*d.deviation)) // Luck may hide a part of a jump.
 	switch {
 	case !ran:
-	case distressed || tight(d.last()):
+	case distressed || leapt || tight(d.last()):
 		l.flinch = flinchFor
 	case startled: // It is probably the luck of arrivals, and one more step will tell.
 		l.flinch = max(l.flinch, r.span/2)

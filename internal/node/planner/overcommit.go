@@ -7,6 +7,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/headroom"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
@@ -31,29 +32,46 @@ const (
 // requests that is depends on the tasks, so a feedback loop corrects the guess.
 type overcommit struct {
 	cpuPlan
-	depth     float64 // The correction: one for tasks with a busy thread for each core that they request.
-	available float64 // The cores that batch may use, over the last seconds.
-	threads float64 // The threads that it takes to fill them, likewise.
-	mostOffer float64 // The envelope's bound, likewise.
-	odometer  odometer
-	slowAt    mono.Time // When some admitted work was last short of its third.
-	choppyAt mono.Time // When that last happened for the second time in a minute.
-	behind    float64   // See mostBehind.
-	damper    damper
+	depth      float64 // The correction: one for tasks with a busy thread for each core that they request.
+	available  float64 // The cores that batch may use, over the last seconds.
+	threads    float64 // The threads that it takes to fill them, likewise.
+	mostOffer  float64 // The envelope's bound, likewise.
+	odometer   odometer
+	squeezed   bool      // Some admitted work is short of its third.
+	squeezedAt mono.Time // When it last was.
+	choppyAt   mono.Time // When that last happened for the second time in a minute.
+	behind     float64   // See mostBehind.
+	damper     damper
 }
 
 func (p *overcommit) plan() cpuPlan { return p.cpuPlan }
 
-func (p *overcommit) step(c *cpuState, r *reading, speed, _ float64) {
+func (p *overcommit) step(c *cpuState, r *reading, speed, available float64) {
+	available -= r.unproven.cpu
+	follow(&p.available, available, r.span, r.capacity/12)
+	follow(&p.threads, available/perThread(c.estimate), r.span, r.capacity/12)
+	follow(&p.mostOffer, c.mostOffer, r.span, r.capacity/5)
 	p.odometer.advance(c.now, fill(speed*c.held.cpu, c.held.cpu-c.paused+c.sweepers))
-	if min(p.odometer.speed(1500*time.Millisecond), p.odometer.speed(2*time.Second)) < slowSpeed && c.held.cpu > 0 || slices.ContainsFunc(c.containers, heldByPause) {
-		if gap := c.now.Sub(p.slowAt); gap > 3*time.Second && gap < time.Minute {
+
+	was := p.squeezed
+	p.squeezed = p.shortOfAThird(c)
+	switch {
+	case p.squeezed:
+		if gap := c.now.Sub(p.squeezedAt); p.squeezedAt != 0 && gap > 3*time.Second && gap < time.Minute {
 			p.choppyAt = c.now
 		}
-		p.offer, p.slowAt = 0, c.now
-	} else if p.offer > c.mostOffer {
-		p.offer = floorTo(0.95*c.mostOffer, grain(r.capacity/32))
+		p.offer, p.squeezedAt = 0, c.now
+	case was:
+		p.moveOffer(c)
+	case p.offer > c.mostOffer:
+		p.offer = floorTo(0.98*c.mostOffer, grain(r.capacity/32))
 	}
+}
+
+// shortOfAThird looks over 2 s, and also over less, so that the offer has closed 2 s into a surge.
+func (p *overcommit) shortOfAThird(c *cpuState) bool {
+	speed := min(p.odometer.speed(1500*time.Millisecond), p.odometer.speed(2*time.Second))
+	return speed < slowSpeed && c.held.cpu > 0 || slices.ContainsFunc(c.containers, heldByPause)
 }
 
 func heldByPause(k host.Container) bool {
@@ -61,25 +79,21 @@ func heldByPause(k host.Container) bool {
 }
 
 func (p *overcommit) eachSecond(c *cpuState, m *second, d *Decision) {
-	follow(&p.available, m.available-m.unproven, m.capacity/12)
-	follow(&p.threads, (m.available-m.unproven)/perThread(m), m.capacity/12)
-	follow(&p.mostOffer, c.mostOffer, m.capacity/5)
 	p.learn(c, m)
-	p.moveOffer(c, m)
+	p.moveOffer(c)
 	p.thin(c, m, d)
 }
 
-// follow smooths a second's reading, but takes a jump at once.
-func follow(mean *float64, v, jump float64) {
-	ease(mean, v, 1, 3)
+// follow smooths a reading over some seconds, but takes a jump at once.
+func follow(mean *float64, v, span, jump float64) {
+	ease(mean, v, span, 3)
 	*mean = min(max(*mean, v-jump), v+jump)
 }
 
-// perThread is the share of a core that one thread gets at idle priority: 0.6 beside a load of 45%, and 0.2 beside 90%.
-func perThread(m *second) float64 { return 1 - 0.9*min(1, m.demand/m.capacity) }
+func perThread(d *estimate) float64 { return headroom.PerThread(d.demand / d.capacity) }
 
 // wanted returns the requests that should fill the cores that batch may use.
-func (p *overcommit) wanted(c *cpuState, m *second) float64 {
+func (p *overcommit) wanted(c *cpuState) float64 {
 	requests := min(max(p.depth*p.threads, p.available), p.available/offerSpeed)
 	if p.choppy(c.now) { // The gaps between the dips must make up for them.
 		return min(requests, c.habits.available.mean()/choppySpeed)
@@ -94,7 +108,7 @@ func (p *overcommit) choppy(now mono.Time) bool {
 // mayRise reports whether the admitted work is fast enough for more. Between frequent dips, those that wait must first have
 // had a good minute, or their patience would run out.
 func (p *overcommit) mayRise(c *cpuState) bool {
-	if p.slowAt == c.now || p.choppy(c.now) && slices.ContainsFunc(c.containers, func(k host.Container) bool { return waited(c.now, &k) > 2*time.Minute }) {
+	if p.squeezed || p.choppy(c.now) && slices.ContainsFunc(c.containers, func(k host.Container) bool { return waited(c.now, &k) > 2*time.Minute }) {
 		return false
 	}
 	return p.odometer.speed(time.Second) > ampleSpeed || c.held.cpu == 0
@@ -115,20 +129,20 @@ func (p *overcommit) learn(c *cpuState, m *second) {
 	switch {
 	case usable <= 0 || running <= 0 || p.offer == 0:
 	case m.batch < full*usable:
-		needed := running * min(usable/m.batch, 2) * perThread(m) / usable
-		p.depth += gain * fill(running, p.offer) * (min(needed, perThread(m)/offerSpeed+0.1) - p.depth)
+		needed := running * min(usable/m.batch, 2) * perThread(c.estimate) / usable
+		p.depth += gain * fill(running, p.offer) * (min(needed, perThread(c.estimate)/offerSpeed+0.1) - p.depth)
 	default:
-		p.depth = max(p.depth-fade, perThread(m))
+		p.depth = max(p.depth-fade, perThread(c.estimate))
 	}
 }
 
-func (p *overcommit) moveOffer(c *cpuState, m *second) {
-	step := grain(m.capacity / 32)
-	want, next := floorTo(min(p.wanted(c, m)+c.paused+step/2, 0.95*p.mostOffer, c.mostOffer), step), p.offer
+func (p *overcommit) moveOffer(c *cpuState) {
+	step := grain(c.estimate.capacity / 32)
+	want, next := floorTo(min(p.wanted(c)+c.paused+step/2, 0.97*p.mostOffer, c.mostOffer), step), p.offer
 	if want > p.offer && p.mayRise(c) || want < 0.8*p.offer-step {
 		next = want
 	}
-	p.offer = p.damper.pass(p.offer, next, c.held.cpu, m.capacity)
+	p.offer = p.damper.pass(p.offer, next, c.held.cpu, c.estimate.capacity)
 	p.heldBack = p.offer < next
 }
 

@@ -3,7 +3,7 @@ package planner
 import (
 	"math"
 
-	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/headroom"
 )
 
 // queueing says how much of a probe's p99 is a wait for a core. On a small or a busy machine most of it is, even with no batch.
@@ -22,7 +22,7 @@ func (q *queueing) add(r *reading) {
 	}
 	ease(&q.used, r.used, r.span, 1)
 	ease(&q.batch, r.batch, r.span, 1)
-	spare := max(0.1, r.capacity-q.used-q.batch*(1-envelope.Yielded(q.used/r.capacity)))
+	spare := max(0.1, r.capacity-q.used-q.batch*(1-headroom.Yielded(q.used/r.capacity)))
 	cores := q.used + spare
 	// Sakasegawa's approximation of the chance that a request waits. The wait's tail is as in tailCores.
 	waits := math.Pow(q.used/cores, math.Sqrt(2*(cores+1))-1)

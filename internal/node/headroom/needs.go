@@ -1,4 +1,4 @@
-package envelope
+package headroom
 
 import (
 	"math"
@@ -6,8 +6,8 @@ import (
 	"sublet.example/sublet/internal/node/host"
 )
 
-// Queues is what the services' latency asks of the machine.
-type Queues struct {
+// Needs is what the services' latency asks of the machine.
+type Needs struct {
 	Probed bool // Every service's latency is known.
 	// RealTime says that every service has real-time priority. The kernel then gives it any core of batch's at once, so it needs none spare.
 	RealTime bool
@@ -17,12 +17,12 @@ type Queues struct {
 	Spare, MostSpare float64
 }
 
-// queuesOf reads the probes and the targets.
+// needsOf reads the probes and the targets.
 //
 // The 99th percentile of a wait is about 2.3 requests' work divided by the spare cores. A request's work is taken to be
 // an eighth of its target. Services wait for the same cores, so the most urgent may wait behind another's long requests.
-func queuesOf(s *host.Sample, use []serviceUse) Queues {
-	q := Queues{Probed: true, RealTime: len(s.Services) > 0}
+func needsOf(s *host.Sample, use []serviceUse) Needs {
+	q := Needs{Probed: true, RealTime: len(s.Services) > 0}
 	const alike, unlike = 0.36, 2
 	var cores, requests, tightest float64
 	var all, workload float64 // Cores in use. Replicas are usually listed together.

@@ -1,4 +1,4 @@
-package envelope
+package headroom
 
 import (
 	"math"
@@ -9,53 +9,14 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// Load is the machine's CPU, in cores. It is zero until two readings have been taken.
-type Load struct {
-	Queues
-	Capacity float64
+// longestSpan is the longest gap that a rate is taken over. After a longer one the old counters say nothing of now.
+const longestSpan = 2 * time.Second
 
-	// Of the last step.
-	Span        float64 // In seconds.
-	Used, Batch float64 // By everything but batch, and by batch.
-	Limit       float64 // Batch's.
-	jammed      bool    // A service's CPU pressure leapt, as it does when work finds no core.
+// UsualNoise is that of one core of requests that take 3 ms each.
+const UsualNoise = 0.17
 
-	// Idle is the mean that everything but batch left over the last half second, and Usual over the last seconds.
-	Idle, Usual     float64
-	idleAtLeast     float64 // Over the last second, less what luck could have added.
-	ran, ranUsually float64 // By batch, likewise.
-	serving         float64 // By the services alone, over the last second.
-	steady          int     // The steps since the load last jumped. Idle goes back no further.
-
-	// The spare cores that services could count on beside batch: over the last seconds, second, half second and step.
-	spareUsually, spare, spareLately, spareNow float64
-	spareLeast                                 float64 // In any step of the last second.
-	// Noise is the standard deviation of one step's spare cores, over the last seconds. Requests come at random.
-	Noise float64
-	luck  float64 // The part of that which is no change in the load.
-}
-
-// BatchRan reports whether batch used enough in the last step to be blamed for anything. A kernel lets it have a little under
-// any limit, and that must not keep it stopped.
-func (l *Load) BatchRan() bool {
-	const leak = 0.1 // Cores.
-	if l.Limit == 0 {
-		return l.Batch >= max(leak, l.Capacity/1000)
-	}
-	return l.Batch > min(l.Limit/2, l.Capacity/1000)
-}
-
-// unused returns the cores that nobody used in the last step, or in the last half second if those are fewer.
-func (l *Load) unused() float64 { return min(l.Capacity-l.Used-l.Batch, l.Idle-l.ran) }
-
-// surelyIdle allows for this: use can't pass capacity, so on a full machine noise only adds to what seems idle.
-func (l *Load) surelyIdle() float64 { return min(l.Idle, l.Usual) - 0.8*l.Noise }
-
-// usualNoise is that of one core of requests that take 3 ms each.
-const usualNoise = 0.17
-
-// meter turns CPU counters into a Load.
-type meter struct {
+// Meter turns CPU counters into a Load. The zero value is ready to use.
+type Meter struct {
 	at          mono.Time
 	rest, batch time.Duration
 	other       time.Duration // The part of rest that is no service's.
@@ -80,7 +41,7 @@ type serviceUse struct {
 }
 
 // readServices begins again whenever the services change.
-func (m *meter) readServices(s *host.Sample, span time.Duration, same bool) {
+func (m *Meter) readServices(s *host.Sample, span time.Duration, same bool) {
 	const over = 2 * time.Second
 	if !same {
 		m.services = make([]serviceUse, len(s.Services))
@@ -109,8 +70,8 @@ func (s *steps) mean(n int) (mean float64) {
 	return mean
 }
 
-// read updates l, and reports whether it did. It takes no rate over a short time, a long gap or a service's restart.
-func (m *meter) read(s *host.Sample, l *Load) bool {
+// Read updates l, and reports whether it did. It takes no rate over a short time, a long gap or a service's restart.
+func (m *Meter) Read(s *host.Sample, l *Load) bool {
 	span := s.At.Sub(m.at)
 	if m.at != 0 && span < host.Step*3/4 {
 		return false
@@ -121,15 +82,15 @@ func (m *meter) read(s *host.Sample, l *Load) bool {
 		stalled += s.Services[i].Stalled / time.Duration(len(s.Services))
 		rest, instances = rest+s.Services[i].CPU, instances*31+s.Services[i].Instance+1
 	}
-	known := m.at != 0 && span <= Restore
+	known := m.at != 0 && span <= longestSpan
 	if known && instances == m.instances && rest >= m.rest {
 		l.Used, m.readings = float64(rest-m.rest)/float64(span), m.readings+1
 		m.pressure.add(float64(stalled-m.stalled) / float64(span))
 		m.served.add(l.Used - float64(s.OtherCPU-m.other)/float64(span))
-		l.serving = m.served.mean(min(m.readings, len(m.served)))
+		l.Serving = m.served.mean(min(m.readings, len(m.served)))
 	}
 	m.readServices(s, span, known && instances == m.instances && len(m.services) == len(s.Services))
-	l.Queues, l.Capacity = queuesOf(s, m.services), s.Capacity.CPU.Cores()
+	l.Needs, l.Capacity = needsOf(s, m.services), s.Capacity.CPU.Cores()
 	l.Span, l.Batch = span.Seconds(), float64(max(0, s.BatchCPU-m.batch))/float64(span)
 	m.at, m.rest, m.other, m.batch, m.stalled, m.instances = s.At, rest, s.OtherCPU, s.BatchCPU, stalled, instances
 	if !known || m.readings == 0 || l.Capacity == 0 {
@@ -142,7 +103,7 @@ func (m *meter) read(s *host.Sample, l *Load) bool {
 
 // learnNoise learns only from steps that show it. A full machine hides noise just when it matters, and neither a jump in
 // the load nor a change in batch is any.
-func (m *meter) learnNoise(l *Load) {
+func (m *Meter) learnNoise(l *Load) {
 	const memory = 50 // Steps.
 	cores := math.Sqrt(max(l.Used, 1))
 	most := 3*m.coreNoise*cores + l.Capacity/500
@@ -150,14 +111,14 @@ func (m *meter) learnNoise(l *Load) {
 	stirred := math.Abs(m.ran[0]-m.ran[1]) + math.Abs(m.ran[1]-m.ran[2])
 	// Services that slept, or were not there, have shown little of their noise.
 	const stirring = 1.0 / 16 // Cores.
-	if awake := min(1, l.serving); awake > 4*m.awake+stirring {
-		m.coreNoise, m.awake = max(m.coreNoise, usualNoise), awake
+	if awake := min(1, l.Serving); awake > 4*m.awake+stirring {
+		m.coreNoise, m.awake = max(m.coreNoise, UsualNoise), awake
 	} else {
 		m.awake += (awake - m.awake) / memory
 	}
 	switch size := 0.9 * math.Abs(change(0)) / cores; {
 	case m.readings <= 2:
-		m.coreNoise, m.shown, m.undone, m.learnt = usualNoise, 0, 2.0/3, memory/2
+		m.coreNoise, m.shown, m.undone, m.learnt = UsualNoise, 0, 2.0/3, memory/2
 	case stirred > most/3:
 	case slices.Min(m.spare[2:min(m.readings, len(m.spare))]) < l.Noise/10 || l.spareUsually < l.Noise/2:
 		m.shown += (size - m.shown) / memory
@@ -176,7 +137,7 @@ func (m *meter) learnNoise(l *Load) {
 	l.luck = l.Noise * math.Sqrt(min(1, max(0, (m.undone-0.54)/0.1)))
 }
 
-func (m *meter) smooth(l *Load) {
+func (m *Meter) smooth(l *Load) {
 	m.idle.add(l.Capacity - l.Used)
 	m.ran.add(l.Batch)
 	m.spare.add(m.idle[0] - l.Batch*(1-Yielded(l.Used/l.Capacity)))
@@ -185,19 +146,19 @@ func (m *meter) smooth(l *Load) {
 	l.jammed = m.pressure[0] > slices.Min(m.pressure[:])+leap
 	second, half := min(m.readings, len(m.idle)), min(m.readings, len(m.idle)/2)
 	const jump = 3.5 // Standard deviations.
-	if l.steady++; m.idle[0] < l.Idle-jump*l.Noise-l.Capacity/100 {
-		l.steady = 1
+	if l.Steady++; m.idle[0] < l.Idle-jump*l.Noise-l.Capacity/100 {
+		l.Steady = 1
 	}
 	const usually = 25 // Steps.
 	weight := 1 / float64(min(m.readings, usually))
 	l.Usual += weight * (m.idle[0] - l.Usual)
-	l.ranUsually += weight * (m.ran[0] - l.ranUsually)
+	l.BatchUsually += weight * (m.ran[0] - l.BatchUsually)
 	l.spareUsually += weight * (m.spare[0] - l.spareUsually)
-	l.Idle, l.ran = m.idle.mean(min(half, l.steady)), m.ran.mean(half)
+	l.Idle, l.batchLately = m.idle.mean(min(half, l.Steady)), m.ran.mean(half)
 	l.spare, l.spareLately, l.spareNow = m.spare.mean(second), m.spare.mean(half), m.spare[0]
-	l.idleAtLeast = m.idle.mean(second) - 3*l.Noise/math.Sqrt(float64(second))
+	l.idleSecond = m.idle.mean(second) - 3*l.Noise/math.Sqrt(float64(second))
 	l.spareLeast = slices.Min(m.spare[:second])
-	if l.spareLately+(l.ran-l.ranUsually)*l.toll(l.Idle) < l.spareUsually-1.6*l.Noise { // The load has risen.
-		l.Usual, l.ranUsually, l.spareUsually = l.Idle, l.ran, l.spareLately+l.Noise/2
+	if l.spareLately+(l.batchLately-l.BatchUsually)*l.toll(l.Idle) < l.spareUsually-1.6*l.Noise { // The load has risen.
+		l.Usual, l.BatchUsually, l.spareUsually = l.Idle, l.batchLately, l.spareLately+l.Noise/2
 	}
 }

@@ -243,3 +243,12 @@ func TestOnlyAPoolThatOvercommitsHasPatience(t *testing.T) {
 		equal(t, rules, r.Sharing.Patience, want)
 	}
 }
+
+func TestOnlyACapKeepsAnOfferOfCPUWithinTheNodesCores(t *testing.T) {
+	capacity := grant.Resources{CPU: 8 * grant.Core, Memory: 8 * grant.GiB}
+	for rules, want := range map[string]grant.MilliCPU{"": 12 * grant.Core, "cap: {memory: 100%}": 12 * grant.Core, "cap: {cpu: 100%}": 8 * grant.Core} {
+		r := parse(t, "pools: [{name: default, "+rules+"}]").PoolOf(nil).Rules(Onset{}, time.Time{})
+		ceiling, _ := r.Ceiling(NodeRule{}, capacity, capacity.Scale(1.5))
+		equal(t, rules, ceiling, grant.Resources{CPU: want, Memory: capacity.Memory})
+	}
+}

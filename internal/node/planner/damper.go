@@ -15,7 +15,8 @@ const (
 // damper keeps an offer from flapping. It never delays a fall. It delays a rise only on a node that has used up its
 // turns, and only while the containers that are already there fill most of what the rise would offer.
 type damper struct {
-	worth float64 // Replaces worthShare, if it is set.
+	every, worth float64 // They replace turnEvery and worthShare, if they are set.
+
 	spent float64
 	low   float64 // The lowest offer since the last turn.
 	high  float64 // The highest, once it has risen from low. Otherwise zero.
@@ -23,7 +24,7 @@ type damper struct {
 
 // pass is called once a second with the present offer and the one wanted, and returns the one to make.
 func (t *damper) pass(offer, next, held, capacity float64) float64 {
-	t.spent = max(0, t.spent-1.0/turnEvery)
+	t.spent = max(0, t.spent-1/cmp.Or(t.every, turnEvery))
 	height := turnShare * capacity
 	if lowest := min(offer, next); t.high == 0 {
 		t.low = min(t.low, lowest)

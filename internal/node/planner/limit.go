@@ -104,10 +104,9 @@ func (l *limiter) react(r *reading, d *estimate, tail float64, ran bool) {
 	jammed := l.pressure > jamPressure || full && r.pressure-l.ownPressure > jamPressure
 	distressed := r.used > 0.7*r.capacity && (r.strain > 1 || jammed)
 	startled := d.surprise > startling && tight(d.asRead())
-	leapt := d.surprise > jumpAlarm && tight(d.asRead().plus(3*d.deviation)) // Luck may hide a part of a jump.
 	switch {
 	case !ran:
-	case distressed || leapt || tight(d.last()):
+	case distressed || tight(d.last()):
 		l.flinch = flinchFor
 	case startled: // It is probably the luck of arrivals, and one more step will tell.
 		l.flinch = max(l.flinch, r.span/2)

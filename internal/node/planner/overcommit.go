@@ -130,7 +130,8 @@ func (p *overcommit) learn(c *cpuState, m *second) {
 	case usable <= 0 || running <= 0 || p.offer == 0:
 	case m.batch < full*usable:
 		needed := running * min(usable/m.batch, 2) * perThread(c.estimate) / usable
-		p.depth += gain * fill(running, p.offer) * (min(needed, perThread(c.estimate)/offerSpeed+0.1) - p.depth)
+		deepest := max(p.depth, perThread(c.estimate)/offerSpeed+0.1) // The offer could not follow it further.
+		p.depth += gain * fill(running, p.offer) * (min(needed, deepest) - p.depth)
 	default:
 		p.depth = max(p.depth-fade, perThread(c.estimate))
 	}

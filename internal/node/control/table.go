@@ -67,6 +67,7 @@ func (t *Table) Containers() []host.Container {
 		c.excuseIfExited(now)
 		k := c.State()
 		c.denial.report(now, &k)
+		k.Unwanted = c.standing.unwanted
 		t.list = append(t.list, k)
 	}
 	return t.list

@@ -57,7 +57,8 @@ type turn struct {
 	out     bool // It is to sit out.
 	swollen bool // It waits for its file cache to go, which is no want of CPU.
 
-	normalAt mono.Time // Since when it has had the normal policy.
+	unwanted grant.MilliCPU // As in [host.Container].
+	normalAt mono.Time      // Since when it has had the normal policy.
 }
 
 // Supply is the CPU that batch as a whole has.
@@ -240,6 +241,7 @@ func (c *Container) ranAmply(span time.Duration) bool {
 func (c *Container) wantsMore(now mono.Time, span time.Duration, trying map[*Container]int) bool {
 	s := &c.standing
 	if c.ranAmply(span) {
+		s.unwanted = 0
 		return true
 	}
 	if threads, asked := trying[c]; asked {
@@ -254,7 +256,7 @@ func (c *Container) wantsMore(now mono.Time, span time.Duration, trying map[*Con
 		default:
 			s.threads, s.most, s.lead, s.askAt = 0, 0, 0, now.Add(askEvery)
 		}
-		s.doubted = false
+		s.doubted, s.unwanted = false, max(0, c.Request.CPU-grant.MilliCPU(s.threads)*grant.Core)
 	}
 	return s.threads > 0
 }

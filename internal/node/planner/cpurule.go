@@ -57,7 +57,7 @@ func (p *lender) keepTerms(terms grant.Sharing) {
 	switch _, overcommitting := p.cpu.(*overcommit); {
 	case p.cpu != nil && overcommitting == terms.Overcommits():
 	case terms.Overcommits():
-		p.cpu = &overcommit{depth: 1, damper: damper{every: 200, worth: 0.45}} // Its containers hold work enough for minutes.
+		p.cpu = &overcommit{depth: 1, damper: damper{every: 200}}
 	default:
 		p.cpu = &idleOnly{squeeze: squeeze{dips: &p.dips}}
 	}

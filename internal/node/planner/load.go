@@ -42,12 +42,13 @@ func floorTo(v, step float64) float64 { return max(0, math.Floor(v/step)*step) }
 
 // batch is what the containers that are not yet dying add up to.
 type batch struct {
-	held    load
-	paused  float64       // The cores of held that are waiting for memory.
-	dying   float64       // The cores that the others take until their memory is back.
-	victims bool          // Some of those were killed.
-	size    load          // Of the container that a core or a GiB typically belongs to.
-	age     time.Duration // Their mean age, by CPU: about what a kill loses, and about how long they have left.
+	held     load
+	paused   float64       // The cores of held that are waiting for memory.
+	unwanted float64       // Those that running containers have no threads for.
+	dying    float64       // The cores that the others take until their memory is back.
+	victims  bool          // Some of those were killed.
+	size     load          // Of the container that a core or a GiB typically belongs to.
+	age      time.Duration // Their mean age, by CPU: about what a kill loses, and about how long they have left.
 }
 
 func sum(now mono.Time, containers []host.Container) (b batch) {
@@ -59,6 +60,8 @@ func sum(now mono.Time, containers []host.Container) (b batch) {
 			b.size = load{b.size.cpu + r.cpu*r.cpu, b.size.memory + r.memory*r.memory}
 			if k.Paused {
 				b.paused += r.cpu
+			} else {
+				b.unwanted += k.Unwanted.Cores()
 			}
 			age += r.cpu * float64(now.Sub(k.Started))
 		} else if k.Phase == host.Dying {

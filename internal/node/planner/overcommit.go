@@ -50,8 +50,8 @@ func (p *overcommit) step(c *cpuState, r *reading, speed, available float64) {
 	available -= r.unproven.cpu
 	follow(&p.available, available, r.span, r.capacity/12)
 	follow(&p.threads, available/perThread(c.estimate), r.span, r.capacity/12)
-	follow(&p.mostOffer, c.mostOffer, r.span, r.capacity/5)
-	p.odometer.advance(c.now, fill(speed*c.held.cpu, c.held.cpu-c.paused+c.sweepers))
+	follow(&p.mostOffer, c.mostOffer, r.span, r.capacity/10)
+	p.odometer.advance(c.now, fill(speed*c.held.cpu, c.held.cpu-c.paused-c.unwanted+c.sweepers))
 
 	was := p.squeezed
 	p.squeezed = p.shortOfAThird(c)
@@ -86,7 +86,7 @@ func (p *overcommit) eachSecond(c *cpuState, m *second, d *Decision) {
 
 // follow smooths a reading over some seconds, but takes a jump at once.
 func follow(mean *float64, v, span, jump float64) {
-	ease(mean, v, span, 3)
+	ease(mean, v, span, 2)
 	*mean = min(max(*mean, v-jump), v+jump)
 }
 
@@ -143,8 +143,19 @@ func (p *overcommit) moveOffer(c *cpuState) {
 	if want > p.offer && p.mayRise(c) || want < 0.8*p.offer-step {
 		next = want
 	}
+	p.damper.worth = p.worthARise(c)
 	p.offer = p.damper.pass(p.offer, next, c.held.cpu, c.estimate.capacity)
 	p.heldBack = p.offer < next
+}
+
+// worthARise returns the share of an offer that must stand empty, for a node that has turned too often to make it. A closed node
+// whose containers hold work for minutes loses little by waiting. Any other loses that share of its harvest.
+func (p *overcommit) worthARise(c *cpuState) float64 {
+	const least, most = 0.05, 0.45
+	if p.offer > 0 {
+		return least
+	}
+	return max(least, most*fill(c.age.Seconds(), 180))
 }
 
 // thin evicts as many containers as it takes for the rest to have their third, while the node is calm. In a surge they wait, and

@@ -181,7 +181,7 @@ func (c *Core) evictForIgnorance(now mono.Time) {
 	if c.sample.Closed != "" {
 		c.shed(now, grant.Resources{}, container.End{Reason: container.NodeFault, Detail: c.sample.Closed}, 0)
 	}
-	if now.Sub(c.workedAt) < envelope.BlindFor-host.Step {
+	if now.Sub(c.workedAt) < envelope.BlindFor-host.Step && (c.blind == nil || !c.decision.RaceAhead) {
 		return
 	}
 	spare := c.sample.Capacity.Sub(grant.Resources{Memory: c.sample.MemoryFloor + c.sample.OtherMemory})

@@ -122,6 +122,7 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	}
 	e.offers.offered = o.Offer.CPU.Cores()
 	o.ClearTime, o.SurgedAt = e.clearTime(o.Deadline), e.surges.worseAt
+	o.RaceAhead = e.Grown(Restore/2) > e.Free
 	o.SlowestClearTime = duration(e.All.Longest/e.paceWith(e.LeastIdle)) + lookAhead
 }
 

@@ -27,6 +27,8 @@ type Orders struct {
 	ClearTime time.Duration
 	// SlowestClearTime is the same beside services that use all that they requested.
 	SlowestClearTime time.Duration
+	// RaceAhead says that the services will run out of memory within a second, if they go on growing. The envelope sets it.
+	RaceAhead bool
 	// SurgedAt is for [host.Watch]. The envelope sets it.
 	SurgedAt mono.Time
 }

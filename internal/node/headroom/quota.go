@@ -14,6 +14,9 @@ func (l *Load) Quota() float64 {
 	// The last half second lowers it readily, and raises it only as far as luck can't explain.
 	least := allowed(l.Idle, l.batchLately, l.spareLately-l.Noise)
 	most := allowed(l.Idle, l.batchLately, l.spareLately+l.Noise/5)
+	if l.Harm() == CertainHarm { // The load may have just jumped, and then the means are out of date.
+		most = min(most, allowed(l.Idle, l.Batch, l.spareNow))
+	}
 	cores := min(max(allowed(l.Usual, l.BatchUsually, l.spareUsually), least), most)
 	if l.RealTime || cores > max(l.Idle, l.Usual)+l.Noise { // Batch may have all that is idle, so a quota would only cut into its bursts.
 		return l.Capacity

@@ -65,9 +65,9 @@ func (l *limiter) next(r *reading, d *estimate, load *headroom.Load) (limit, ava
 		tail = max(tail, load.Spare)
 	}
 	// Without a probe, the breaker stops batch half of the time unless the spare cores are beyond doubt. Leave that many,
-	// where it costs less.
+	// where it costs less, and in a rollout: the kills for the next service would prolong whatever harm batch had done.
 	sure := load.MostSpare + sureWidths*load.Noise
-	if load.Probed || d.leaving(sure) < 0.4*d.leaving(tail) {
+	if load.Probed || d.leaving(sure) < 0.4*d.leaving(tail) && !r.newService {
 		sure = 0
 	}
 	l.heed(r)

@@ -31,6 +31,7 @@ type reading struct {
 	batch         float64
 	batchPressure float64 // The share of time that batch's threads waited for a core.
 	unproven      load    // What services on probation count for, beyond their use.
+	newService    bool    // One is on probation.
 	pressure      float64 // The worst share of time that a service waited for a core.
 	strain        float64 // The worst latency as a share of its target. Zero without a probe.
 	slowest       float64 // The worst unloaded latency as a share of its target. Zero without a probe.
@@ -92,6 +93,7 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 		r.used += k.rate
 		weigh(v.Name, k.rate, &k.usual, k.seenAt)
 		if s.At.Sub(k.seenAt) < probation {
+			r.newService = true
 			r.unproven.cpu += max(0, k.expected.cpu-k.rate)
 			r.unproven.memory += max(0, k.expected.memory-v.Memory.GiB())
 		}

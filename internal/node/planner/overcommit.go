@@ -46,12 +46,13 @@ type overcommit struct {
 
 func (p *overcommit) plan() cpuPlan { return p.cpuPlan }
 
-func (p *overcommit) step(c *cpuState, r *reading, speed, available float64) {
-	available -= r.unproven.cpu
+func (p *overcommit) step(c *cpuState, r *reading, speed, supply float64) {
+	available := supply - r.unproven.cpu
 	follow(&p.available, available, r.span, r.capacity/12)
 	follow(&p.threads, available/perThread(c.estimate), r.span, r.capacity/12)
 	follow(&p.mostOffer, c.mostOffer, r.span, r.capacity/10)
-	p.odometer.advance(c.now, fill(speed*c.held.cpu, c.held.cpu-c.paused-c.unwanted+c.sweepers))
+	running := c.held.cpu - c.paused - c.unwanted
+	p.odometer.advance(c.now, min(fill(speed*c.held.cpu, running), fill(supply, running+c.sweepers)))
 
 	was := p.squeezed
 	p.squeezed = p.shortOfAThird(c)

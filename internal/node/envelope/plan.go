@@ -167,7 +167,10 @@ func (p *plan) bringForward(waiting []reclaim.Victim) bool {
 		return false
 	}
 	clearing := b.clearing()
-	if p.harm(p.victims(all).Batch, b.debt, clearing) > left+host.Step {
+	if over := p.harm(p.victims(all).Batch, b.debt, clearing) - left - host.Step; over > 0 {
+		if over < 3*host.Step { // Nearly all fit, and then a race has little left to add.
+			certain = all
+		}
 		all = p.taken
 		for _, k := range certain[len(p.taken):] {
 			if more := append(slices.Clone(all), k); p.harm(p.victims(more).Batch, b.debt, clearing) < left-host.Step {

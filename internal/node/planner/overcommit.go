@@ -39,7 +39,7 @@ type overcommit struct {
 	odometer   odometer
 	squeezed   bool      // Some admitted work is short of its third.
 	squeezedAt mono.Time // When it last was.
-	choppyAt   mono.Time // When that last happened for the second time in a minute.
+	closings   float64   // How often that has begun, in about the last three minutes.
 	behind     float64   // See mostBehind.
 	damper     damper
 }
@@ -54,12 +54,13 @@ func (p *overcommit) step(c *cpuState, r *reading, speed, supply float64) {
 	running := c.held.cpu - c.paused - c.unwanted
 	p.odometer.advance(c.now, min(fill(speed*c.held.cpu, running), fill(supply, running+c.sweepers)))
 
+	ease(&p.closings, 0, r.span, 180)
 	was := p.squeezed
 	p.squeezed = p.shortOfAThird(c)
 	switch {
 	case p.squeezed:
-		if gap := c.now.Sub(p.squeezedAt); p.squeezedAt != 0 && gap > 3*time.Second && gap < time.Minute {
-			p.choppyAt = c.now
+		if c.now.Sub(p.squeezedAt) > 3*time.Second {
+			p.closings++
 		}
 		p.offer, p.squeezedAt = 0, c.now
 	case was:
@@ -96,20 +97,18 @@ func perThread(d *estimate) float64 { return headroom.PerThread(d.demand / d.cap
 // wanted returns the requests that should fill the cores that batch may use.
 func (p *overcommit) wanted(c *cpuState) float64 {
 	requests := min(max(p.depth*p.threads, p.available), p.available/offerSpeed)
-	if p.choppy(c.now) { // The gaps between the dips must make up for them.
+	if p.choppy() { // The gaps between the dips must make up for them.
 		return min(requests, c.habits.available.mean()/choppySpeed)
 	}
 	return requests
 }
 
-func (p *overcommit) choppy(now mono.Time) bool {
-	return p.choppyAt != 0 && now.Sub(p.choppyAt) < 5*time.Minute
-}
+func (p *overcommit) choppy() bool { return p.closings > 4 }
 
 // mayRise reports whether the admitted work is fast enough for more. Between frequent dips, those that wait must first have
 // had a good minute, or their patience would run out.
 func (p *overcommit) mayRise(c *cpuState) bool {
-	if p.squeezed || p.choppy(c.now) && slices.ContainsFunc(c.containers, func(k host.Container) bool { return waited(c.now, &k) > 2*time.Minute }) {
+	if p.squeezed || p.choppy() && slices.ContainsFunc(c.containers, func(k host.Container) bool { return waited(c.now, &k) > 2*time.Minute }) {
 		return false
 	}
 	return p.odometer.speed(time.Second) > ampleSpeed || c.held.cpu == 0

@@ -30,6 +30,7 @@ type Core struct {
 	alertAt   mono.Time // When it began to watch the machine. Zero while the agent has beaten since.
 	guardedAt mono.Time // When it last stood in for a silent agent.
 	inCharge  bool
+	crowding  bool      // The present victims are, or have been, so many that the services could need their cores.
 	workedAt  mono.Time // When the agent, or the keeper in its place, last had the machine in hand.
 }
 
@@ -166,7 +167,9 @@ func (c *Core) limit(containers []host.Container, w *host.Watch, silent bool, l 
 		}
 	}
 	l.High, l.Clearing = envelope.LeastHigh, n.Holding && (!n.Fitted() || dying.Count > 0 || !silent && len(containers) > 0)
-	l.Hurry = dying.Count > 0 && (n.Holding || n.Pressed(dying) || c.crowded(dying.Count) || overdue || c.left(now, w) < envelope.RoundEvery)
+	// The last few victims of a large batch would keep the services from working off its queue for longer at idle priority.
+	c.crowding = dying.Count > 0 && (c.crowding || c.crowded(dying.Count))
+	l.Hurry = dying.Count > 0 && (n.Holding || n.Pressed(dying) || c.crowding || overdue || c.left(now, w) < envelope.RoundEvery)
 	n.Limit(&c.sample, l)
 }
 

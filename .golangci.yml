@@ -94,7 +94,7 @@ linters:
           deny:
             - {pkg: sublet.example/sublet/internal, desc: plumbing knows no running part}
         product:
-          files: ["**/internal/**", "!**/internal/lab/**", "!**/membertest/**", "!**/kubetest/**", "!$test"]
+          files: ["**/internal/**", "!**/internal/lab/**", "!**/membertest/**", "!**/kubetest/**", "!**/podrig/**", "!$test"]
           deny:
             - {pkg: sublet.example/sublet/internal/lab, desc: the product knows nothing of the test fleet}
         audit:

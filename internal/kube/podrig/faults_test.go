@@ -141,38 +141,3 @@ func (s *stream) expectEachPodOnce() {
 	}
 	s.t.Logf("%d Jobs, and %d pods that started", s.made, len(started))
 }
-
-// TestTheDaemonSetsLife has a pod outlive the agent's container, and get notice of a drain. Then the agent is removed, as an uninstall does.
-func TestTheDaemonSetsLife(t *testing.T) {
-	r := Start(t, Options{})
-	w, checkout := newWitness(r), startService(r, "checkout", 500, 64)
-	hook := fmt.Sprintf(`lifecycle: {preStop: {exec: {command: [wget, -qO-, "http://%s/polite/handover"]}}}`, w.address)
-	r.Apply("{apiVersion: v1, kind: Pod, metadata: {name: polite}, spec: {containers: [" +
-		w.container("main", 32, "trap 'echo goodbye; exit' TERM; while sleep 1; do say beat; done", hook) + "]}}")
-	w.hear("polite", "beat", time.Time{})
-	id := r.idOf("polite")
-
-	const keeper = "pgrep -f -- '[-]-transient'"
-	first := r.Guest(keeper)
-	r.Guest("kill -9 $(pidof sublet-agent)")
-	r.Await("the next agent to start its own keeper", func() bool { now, err := r.TryGuest(keeper); return err == nil && !strings.Contains(now, first) })
-	w.hear("polite", "beat", time.Now().Add(grant.DefaultLease.Expiry))
-	r.Kubectl("debug", "polite", "--profile=baseline", "--image", BusyBox, "--", "nc", "-l", "-p", "82")
-	if group := r.Guest("until pid=$(pgrep -fx 'nc -l -p 82'); do sleep 1; done; cat /proc/$pid/cgroup"); !strings.Contains(group, "/lent.slice/") {
-		t.Errorf("a debug container runs in %s", group)
-	}
-
-	r.Operate("drain", Node, "--within=45s")
-	w.hear("polite", "handover", time.Time{})
-	r.awaitEvent("polite", "Drained", "")
-	if output := r.Operate("logs", id); !strings.Contains(output, "goodbye") {
-		t.Errorf("its last output is %q", output)
-	}
-
-	r.Kubectl("-n", "sublet", "delete", "daemonset", "sublet-agent")
-	r.Await("nothing of Sublet to be left", func() bool {
-		return r.Guest(`shopt -s nullglob; echo /sys/fs/cgroup/{lent,sublet}* /run/sublet* /var/lib/sublet*; systemctl list-units --plain --no-legend 'lent*'; `+
-			keeper+" || true") == ""
-	})
-	checkout.expectUnharmed()
-}

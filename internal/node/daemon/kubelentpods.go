@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -63,7 +64,7 @@ func (s *Settings) checkLentPods(scope linux.Scope) error {
 }
 
 // takePods has a node admit pods, if it is to. It returns the node's labels.
-func (s *Settings) takePods(cfg *linux.Config, v *survey) (labels map[string]string, _ error) {
+func (s *Settings) takePods(ctx context.Context, cfg *linux.Config, v *survey) (labels map[string]string, _ error) {
 	if err := s.checkLentPods(v.scope); err != nil {
 		return nil, SettingError{err}
 	} else if !s.LentPods {
@@ -75,6 +76,7 @@ func (s *Settings) takePods(cfg *linux.Config, v *survey) (labels map[string]str
 	labels[grant.PodsLabel] = grant.PodsToo
 	if s.InPod {
 		labels[grant.PodsLabel] = grant.PodsOnly
+		return labels, linux.AwaitOtherAgent(ctx, cfg.StateDir)
 	}
 	return labels, nil
 }

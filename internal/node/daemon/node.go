@@ -110,7 +110,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	if err := errors.Join(err, unreadable); err != nil {
 		return err
 	}
-	labels, err := s.takePods(&cfg, &v)
+	labels, err := s.takePods(ctx, &cfg, &v)
 	if err != nil {
 		return err
 	}

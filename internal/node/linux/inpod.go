@@ -54,6 +54,20 @@ func (cfg *Config) startKeeper(cmd *exec.Cmd) error {
 	return proc.StartOnHost(cmd)
 }
 
+// AwaitOtherAgent returns once no agent has a state folder. In an upgrade, the new pod is started before the old one is stopped, so that
+// the pull of its image does not use up the lent pods' lease.
+func AwaitOtherAgent(ctx context.Context, stateDir string) error {
+	for ctx.Err() == nil {
+		lock, err := lockDir(stateDir)
+		if err == nil {
+			return lock.Close()
+		} else if !errors.Is(err, errLocked) { // Open makes the folder, or says what is wrong with it.
+			break
+		}
+	}
+	return ctx.Err()
+}
+
 // replaceInherited kills the keeper of an earlier pod, once this agent is stepping and so will start its own. Nothing else would upgrade it.
 func (k *keeperWatch) replaceInherited(ctx context.Context, dir runDir) {
 	if mono.Sleep(ctx, host.LongestHold) != nil { // Then no beat is the last agent's.

@@ -14,7 +14,8 @@ kind: DaemonSet
 metadata: {name: sublet-agent}
 spec:
   selector: {matchLabels: {app.kubernetes.io/name: sublet-agent}}
-  updateStrategy: {rollingUpdate: {maxUnavailable: 5%}}
+  # The new agent waits for the old one to go, and then adopts its pods.
+  updateStrategy: {rollingUpdate: {maxSurge: 5%, maxUnavailable: 0}}
   template:
     metadata: {labels: {app.kubernetes.io/name: sublet-agent}}
     spec:

@@ -63,8 +63,9 @@ func (s *Settings) checkLentPods(scope linux.Scope) error {
 	return nil
 }
 
-// takePods has a node admit pods, if it is to. It returns the node's labels.
-func (s *Settings) takePods(ctx context.Context, cfg *linux.Config, v *survey) (labels map[string]string, _ error) {
+// joinKubelet sets a node up beside its machine's pods, and has it admit lent ones if it is to. It returns the node's labels.
+func (s *Settings) joinKubelet(ctx context.Context, cfg *linux.Config, v *survey) (labels map[string]string, _ error) {
+	s.besidePods(&cfg.Containers, v.kubelet)
 	if err := s.checkLentPods(v.scope); err != nil {
 		return nil, SettingError{err}
 	} else if !s.LentPods {

@@ -85,6 +85,9 @@ func (s *Settings) besidePods(containers *exec.Options, pods *kubelet.Source) {
 
 // checkKubernetes returns the machine's pods, and says nothing on a machine with no kubelet.
 func (d *doctor) checkKubernetes(ctx context.Context, scope linux.Scope) linux.Findings {
+	if d.LentPods {
+		d.note("lent pods", "they will run in "+scope.Name, d.checkLentPods(scope), Failed, "correct that, or turn off --lent-pods")
+	}
 	source, err := d.kubelet(scope, slog.New(slog.DiscardHandler), true)
 	var found linux.Findings
 	var unlisted error

@@ -110,12 +110,11 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	if err := errors.Join(err, unreadable); err != nil {
 		return err
 	}
-	labels, err := s.takePods(ctx, &cfg, &v)
+	labels, err := s.joinKubelet(ctx, &cfg, &v)
 	if err != nil {
 		return err
 	}
 	v.units.ask(ctx)
-	s.besidePods(&cfg.Containers, v.kubelet)
 	var local net.Listener
 	if s.Metrics != "" {
 		if local, err = metrics.Listen(s.Metrics, credentials); err != nil {
@@ -131,10 +130,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		return fmt.Errorf("%w (`sublet doctor` checks this machine)", err)
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
-	images, _ := cfg.Containers.Access.Images.(*image.Store)
-	if images != nil {
-		images.DownloadIn(v.scope.Downloads(), h.Confine)
-	}
+	images := confineDownloads(&cfg, h)
 
 	boot, part, err := identify(v.scope, s.StateDir, s.RunDir)
 	if err != nil {
@@ -165,6 +161,15 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	w.serve(ctx, &helpers, cfg.RunDir, images, local, credentials)
 	a.Run(stopping, h.Wake())
 	return nil
+}
+
+// confineDownloads returns the node's images, or nil if it runs none.
+func confineDownloads(cfg *linux.Config, h *linux.Host) *image.Store {
+	images, _ := cfg.Containers.Access.Images.(*image.Store)
+	if images != nil {
+		images.DownloadIn(cfg.Scope.Downloads(), h.Confine)
+	}
+	return images
 }
 
 // serve starts the witness's helpers. There may be no images, and no listener.

@@ -155,7 +155,6 @@ func TestAKillTakesEveryProcessOfAPodAndTellsTheKubeletWhy(t *testing.T) {
 
 	p.kill(p.id, container.ReclaimedMemory)
 	p.expectEnd(p.id, container.ReclaimedMemory, 137)
-	p.must(os.RemoveAll(p.sandbox.LogDir)) // The adapter deletes the pod as soon as it hears.
 	for _, pid := range pids {
 		if exe, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid)); err == nil {
 			t.Errorf("%s still runs", exe)

@@ -3,26 +3,32 @@
 package kubelet
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"sublet.example/sublet/internal/node/proc"
 )
 
-func TestTheTailOfALongLogHasWholeLinesAndSaysThatItIsOne(t *testing.T) {
+func TestTheTailOfALongLogOutlastsItsPodAndHasWholeLines(t *testing.T) {
 	const stamp = "2027-01-08T15:46:29.123456789Z "
-	path := filepath.Join(t.TempDir(), "0.log")
+	dir := t.TempDir()
 	log := strings.Repeat(stamp+"stdout F a b  c\n", lastOutput/16) + stamp + "stderr F \n" + stamp + "stderr P cut \n" + stamp + "stderr P short\n"
-	if err := os.WriteFile(path, []byte(log), 0o600); err != nil {
+	if err := errors.Join(os.Mkdir(dir+"/main", 0o700), os.WriteFile(dir+"/main/0.log", []byte(log), 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	f, err := os.Open(path)
-	if err != nil {
+	if _, err := os.Stat(filepath.Join(proc.HostRoot, dir)); err != nil {
+		t.Skip("this test needs to see its files through the first process, as root does:", err)
+	}
+	var logs heldLogs
+	logs.open(dir)
+	if err := os.RemoveAll(dir); err != nil {
 		t.Fatal(err)
 	}
-	defer f.Close()
-	tail := string(appendTail(nil, f))
-	if rest := strings.ReplaceAll(tail, "a b  c\n", ""); rest != "[earlier output is left out]\n\ncut short\n" || len(tail) < lastOutput/8 {
+	tail := string(logs.take())
+	if rest := strings.ReplaceAll(tail, "a b  c\n", ""); rest != "==> main/0.log <==\n[earlier output is left out]\n\ncut short\n" || len(tail) < lastOutput/8 {
 		t.Errorf("of %d bytes, all but the repeated line is %q", len(tail), rest)
 	}
 }

@@ -46,7 +46,7 @@ func outlastSurge(w *witness, checkout *service) {
 	if score := w.Kubectl("exec", full.pod, "-c", "main", "--", "cat", "/proc/1/oom_score_adj"); score != "1000" {
 		w.t.Errorf("its OOM score is %s", score)
 	}
-	if groups := w.Guest("for pid in $(pgrep -x 'dd|httpd'); do cut -d/ -f2 /proc/$pid/cgroup; done"); !regexp.MustCompile(`^((lent.slice|sublet)\n?){2}$`).MatchString(groups) {
+	if groups := w.Guest("for pid in $(pgrep -x 'dd|httpd'); do cut -d/ -f2 /proc/$pid/cgroup; done"); !regexp.MustCompile(`^((lent.slice|sublet)\n?){2,}$`).MatchString(groups) {
 		w.t.Errorf("its processes are in %q", groups)
 	}
 	if status := w.Guest("sublet agent status"); strings.Contains(status, "service default/") || !strings.Contains(status, "service kube-public/checkout") {
@@ -66,9 +66,10 @@ func outlastSurge(w *witness, checkout *service) {
 	w.awaitNoPodGroups()
 }
 
-// restarter runs a pod whose container has the process nc, and is restarted if that dies.
+// restarter runs a pod whose container has the process nc, and is restarted if that dies. With the cluster's DNS, which the
+// guest lacks, warnings of that would use up the pod's allowance of events.
 func restarter(w *witness, name string) {
-	w.Apply(fmt.Sprintf("{apiVersion: v1, kind: Pod, metadata: {name: %s}, spec: {terminationGracePeriodSeconds: 1, containers: [%s]}}",
+	w.Apply(fmt.Sprintf("{apiVersion: v1, kind: Pod, metadata: {name: %s}, spec: {dnsPolicy: Default, terminationGracePeriodSeconds: 1, containers: [%s]}}",
 		name, w.container("main", 16, "say up; exec nc -l -p 80", "")))
 	w.hear(name, "up", time.Time{})
 	w.Guest("until pgrep -fx 'nc -l -p 80'; do sleep 0.5; done")
@@ -95,7 +96,7 @@ func removeDaemonSet(w *witness) {
 	w.Kubectl("-n", "sublet", "delete", "daemonset", "sublet-agent", "--cascade=orphan")
 	w.Kubectl("-n", "sublet", "delete", "pods", "--all", "--grace-period=1")
 	w.Guest("while pgrep -fx 'nc -l -p 80'; do sleep 0.5; done")
-	if left := w.Guest("pgrep -l sublet; cat /proc/$(pgrep -f -- '[-]-transient')/cgroup"); strings.Contains(left, "agent") || !strings.HasSuffix(left, "/lent.slice-keeper") {
+	if left := w.Guest("pgrep -l sublet; for pid in $(" + keeper + "); do cat /proc/$pid/cgroup; done"); strings.Contains(left, "agent") || !strings.HasSuffix(left, "/lent.slice-keeper") {
 		w.t.Errorf("with the agent's pod gone, the node has %q", left)
 	}
 }

@@ -110,7 +110,6 @@ func (p *testPod) run(name string, limit grant.Bytes, steps ...string) *exec.Cmd
 	ready := p.terminationLog(name) + ".ready"
 	argv := linuxtest.Load(append(steps, "append="+ready)...)
 	cmd := exec.Command(argv[0], argv[1:]...)
-	cmd.Env = append(os.Environ(), "TMPDIR="+p.sandbox.Dir)
 	cmd.SysProcAttr = &syscall.SysProcAttr{UseCgroupFD: true, CgroupFD: int(dir.Fd())}
 	p.must(cmd.Start())
 	p.t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
@@ -143,8 +142,10 @@ func TestAKillTakesEveryProcessOfAPodAndTellsTheKubeletWhy(t *testing.T) {
 	first := p.run("init", 64*grant.MiB)
 	p.must(first.Process.Kill())
 	_ = first.Wait()
-	p.run("main", 128*grant.MiB, "hold=40Mi", "cache=32Mi", "fork") // With no PID namespace, only its cgroup leads to the child.
+	p.run("main", 128*grant.MiB, "hold=40Mi", "fork") // With no PID namespace, only its cgroup leads to the child.
 	p.run("sidecar", 64*grant.MiB, "hold=20Mi")
+	const writeFile = `echo $$ >"$0/cgroup.procs" && dd if=/dev/zero of="$1/file" bs=1M count=32 conv=fsync`
+	p.must(exec.Command("sh", "-c", writeFile, p.gate.Group.Child("main").String(), p.sandbox.Dir).Run())
 	p.until("both containers count", func() bool { return p.h.Containers()[0].Memory >= 60*grant.MiB })
 	pids, err := p.gate.Group.Processes()
 	if len(pids) != 3 {
@@ -168,6 +169,9 @@ func TestAKillTakesEveryProcessOfAPodAndTellsTheKubeletWhy(t *testing.T) {
 		t.Errorf("its last output is %q", output)
 	}
 	linuxtest.Eventually(t, "its cgroup is removed", func() bool { return !p.gate.Group.Exists() })
+	if disk := new(unix.Statfs_t); unix.Statfs(p.sandbox.Dir, disk) == nil && disk.Type == unix.TMPFS_MAGIC {
+		t.Skip("the rest needs a temporary folder on a disk")
+	}
 	var charged grant.Bytes
 	if _, err := fmt.Sscan(readFile(filepath.Join(p.Batch().String(), "memory.current")), &charged); err != nil || charged > 16*grant.MiB {
 		t.Errorf("%v of its file cache is left in batch (%v)", charged, err)

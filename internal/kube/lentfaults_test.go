@@ -111,7 +111,7 @@ func TestLentPodsAreBoundOnlyToRoomWhileNodesShrinkAndGrantsAreLate(t *testing.T
 	t.Parallel()
 	const late, before, after, slice = 3 * time.Second, 20 * time.Second, 20 * time.Second, 5 * time.Second
 	surging, surgeAt := *lentNodes*3/10, before+15*time.Second+time.Duration(*lentNodes)*4*time.Millisecond
-	r, gate := newLentRig(t, lendingFleet(*lentNodes-surging, surging, surgeAt), 3), new(netfault.Gate)
+	r, gate := newLentRig(t, lendingFleet(*lentNodes-surging, surging, surgeAt), 1), new(netfault.Gate) // A second broker would double the open files.
 	r.operate("pools: [{name: default, cap: {memory: "+*lentCap+"}}]", "policy", "set", "-")
 	adapter := r.runAdapterBehind(gate)
 	l := r.startLoad(*lentNodes/2, 10*time.Second)

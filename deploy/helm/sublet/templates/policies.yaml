@@ -5,19 +5,18 @@ description: Every pod on lent capacity has this class, so that a service may pr
 value: -100
 preemptionPolicy: Never
 ---
-# Keeps the kubelet from showing a kill until the adapter has said why and deleted the pod. The kubelet tries again by itself.
-# The phase must be final too: Spark counts a dead container in a Running pod as its own failure, deleted or not.
+# The rules share one policy, with no matchConditions, since the API server copies the whole pod for each of those.
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
-metadata: {name: sublet-reason-first}
+metadata: {name: sublet-lent-pods}
 spec:
   matchConstraints:
     objectSelector: {matchLabels: {sublet.example/lent: "true"}}
-    resourceRules: [{apiGroups: [""], apiVersions: [v1], resources: [pods/status], operations: [UPDATE]}]
-  matchConditions:
-    - {name: lent, expression: "object.spec.schedulerName == 'lent.sublet.example'"}
-    - {name: the-kubelet-has-no-reason-of-its-own, expression: "object.status.?reason.orValue('') == ''"}
+    resourceRules: [{apiGroups: [""], apiVersions: [v1], resources: [pods, pods/status, pods/resize], operations: [UPDATE, DELETE]}]
   variables:
+    - name: lent # A pod that was labelled after it was made is a service.
+      expression: oldObject.spec.schedulerName == 'lent.sublet.example'
+    - {name: changed, expression: "variables.lent && request.operation == 'UPDATE'"}
     - name: ends
       expression: >-
         (object.status.?containerStatuses.orValue([]) + object.status.?initContainerStatuses.orValue([]))
@@ -27,46 +26,42 @@ spec:
         variables.ends.exists(e, e.?message.orValue('').startsWith('sublet-stopped: ') || e.?reason.orValue('').endsWith('Unknown') ||
         e.?reason.orValue('') == 'StartError' && e.?message.orValue('').matches('sublet-stopped: |/proc/sublet-has-not-admitted-this-pod'))
   validations:
-    - expression: "!variables.killed || has(object.metadata.deletionTimestamp) && object.status.phase in ['Failed', 'Succeeded']"
+    # The kubelet may not show a kill until the adapter has said why and deleted the pod, unless it has a reason of its own. It tries
+    # again by itself. The phase must be final too: Spark counts a dead container in a Running pod as its own failure, deleted or not.
+    - expression: >-
+        !variables.changed || request.?subResource.orValue('') != 'status' || !variables.killed || object.status.?reason.orValue('') != '' ||
+        has(object.metadata.deletionTimestamp) && object.status.phase in ['Failed', 'Succeeded']
       message: Sublet has not yet said why this pod ended
----
-apiVersion: admissionregistration.k8s.io/v1
-kind: ValidatingAdmissionPolicy
-metadata: {name: sublet-stays-lent}
-spec:
-  matchConstraints:
-    objectSelector: {matchLabels: {sublet.example/lent: "true"}}
-    resourceRules: [{apiGroups: [""], apiVersions: [v1], resources: [pods, pods/status, pods/resize], operations: [UPDATE]}]
-  matchConditions: [{name: lent, expression: "object.spec.schedulerName == 'lent.sublet.example'"}]
-  validations:
-    - expression: request.?subResource.orValue('') != 'resize'
+    - expression: "!variables.changed || request.?subResource.orValue('') != 'resize'"
       message: "Sublet can't honour a change of spec.containers[*].resources (a lent pod keeps the size at which it was admitted)"
-    - expression: object.metadata.?labels[?'sublet.example/lent'].orValue('') == 'true'
+    - expression: "!variables.changed || object.metadata.?labels[?'sublet.example/lent'].orValue('') == 'true'"
       message: "Sublet can't honour a change of metadata.labels[sublet.example/lent] (a lent pod stays one)"
+    - expression: "variables.lent || !{{ include "sublet.isCaller" . }}"
+      message: Sublet may change only lent pods
+      reason: Forbidden
+    - expression: >-
+        request.userInfo.username != 'system:serviceaccount:{{ .Release.Namespace }}:sublet-agent' ||
+        oldObject.spec.?nodeName.orValue('') in request.userInfo.?extra[?'authentication.kubernetes.io/node-name'].orValue([])
+      message: an agent may change only the pods of its own Node
+      reason: Forbidden
 ---
 # RBAC can't tell lent pods from services.
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
-metadata: {name: sublet-only-lent-pods}
+metadata: {name: sublet-other-pods}
 spec:
   matchConstraints:
+    objectSelector: {matchExpressions: [{key: sublet.example/lent, operator: NotIn, values: ["true"]}]}
     resourceRules: [{apiGroups: [""], apiVersions: [v1], resources: [pods, pods/status], operations: [UPDATE, DELETE]}]
-  matchConditions:
-    - name: from-sublet
-      expression: request.userInfo.username.matches('^system:serviceaccount:{{ .Release.Namespace }}:sublet-(adapter|agent|remove|scheduler)$')
-  validations:
-    - expression: oldObject.spec.schedulerName == 'lent.sublet.example'
-      message: Sublet may change only lent pods
-      reason: Forbidden
-    - expression: >-
-        !request.userInfo.username.endsWith(':sublet-agent') ||
-        oldObject.spec.?nodeName.orValue('') in request.userInfo.?extra[?'authentication.kubernetes.io/node-name'].orValue([])
-      message: an agent may change only the pods of its own Node
-      reason: Forbidden
-{{- range list "sublet-reason-first" "sublet-stays-lent" "sublet-only-lent-pods" }}
+  matchConditions: [{name: from-sublet, expression: "{{ include "sublet.isCaller" . }}"}]
+  validations: [{expression: "oldObject.spec.schedulerName == 'lent.sublet.example'", message: Sublet may change only lent pods, reason: Forbidden}]
+{{- range list "sublet-lent-pods" "sublet-other-pods" }}
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding
 metadata: {name: {{ . }}}
 spec: {policyName: {{ . }}, validationActions: [Deny]}
+{{- end }}
+{{- define "sublet.isCaller" -}}
+request.userInfo.username.matches('^system:serviceaccount:{{ .Release.Namespace }}:sublet-(adapter|agent|remove|scheduler)$')
 {{- end }}

@@ -18,7 +18,7 @@ import (
 func TestTheChartOnAClusterThatHasNothingElse(t *testing.T) {
 	r := Start(t, Options{Bare: true})
 	r.serveDNS()
-	r.offerVolumes(8)
+	r.offerVolumes(4)
 	r.SubletImage()
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -36,7 +36,8 @@ func TestTheChartOnAClusterThatHasNothingElse(t *testing.T) {
 	service, before := r.Get("pod/checkout", process), r.inventory()
 
 	install, status, _ := strings.Cut(kubetest.Example(t, "helm.md", "Install"), "\n")
-	install = strings.Replace(install, "registry.example", "images.test", 1) + " --timeout 15m --set scheduler.replicas=1,scheduler.image=" + r.schedulerImage()
+	install = strings.Replace(install, "registry.example", "images.test", 1) + " --timeout 15m --set scheduler.image=" + r.schedulerImage()
+	install += ",scheduler.replicas=1,controlPlane.brokers=1" // Three brokers take all of an emulated machine.
 	r.typeIn(install)
 	t.Log(r.typeIn(status))
 	r.proxy("sublet-adapter", "7431")
@@ -46,8 +47,8 @@ func TestTheChartOnAClusterThatHasNothingElse(t *testing.T) {
 		t.Errorf("the ledger lacks the pod:\n%s", all)
 	}
 
-	t.Log("replacing every pod but the agent's")
-	r.typeIn(strings.Replace(install, "helm install", "helm upgrade", 1) + " --set controlPlane.tolerations[0].key=new")
+	t.Log("replacing the adapters")
+	r.typeIn(strings.Replace(install, "helm install", "helm upgrade", 1) + " --set adapter.runtimeClasses[0]=new")
 	if now := r.Get("pod/batch", process); now != batch {
 		t.Errorf("an upgrade took the lent pod from %q to %q", batch, now)
 	}

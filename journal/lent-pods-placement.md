@@ -1,0 +1,61 @@
+# Placing pods that the real kubelet runs
+
+## The problem
+
+The virtual Node runs one container with no address and no volumes, so Spark and Argo can't use it. A pod on a real Node needs two things that pull apart. Kubernetes' filters must hold, and only
+kube-scheduler knows them. Sublet's order must hold too, with teams, quotas, and claims for large pods, and that lives in `placement`, which picks the node itself. A binding can't be undone, so a node
+must have admitted the pod first. A spike had shown that an extender can do that last part, and that figures in Node status can't: they bound 126 of 2,000 pods to no room.
+
+## One core, or two
+
+| Option | Outcome |
+| --- | --- |
+| A second adapter, sharing packages | Not built. A pool has one session, so a cluster could not move over pod by pod. The cursor, the four rules against a second start, and the fence would each have needed a seam |
+| **A lent pod is a pod of the same core, with one more stage** | Chosen. "Bound" plays the part that "shown as running" has for the virtual Node, and rules 1 to 4 then hold unchanged |
+
+The virtual Node had a placer for each architecture, with a pod in all of them. A quota would have been counted three times, so it now has one, with the architecture as a constraint.
+
+An admitted pod that is unbound at a takeover could be stopped and queued again. But its binding may still land, and a second admission would then let its containers start twice. So it is bound, once the ledger
+says that its id runs. Rule 1 stays whole: a pod gets another id only after a refusal.
+
+## Who picks the node
+
+| Option | Outcome |
+| --- | --- |
+| The extender picks among the nodes that passed, for whichever pod the scheduler brings | The order is then the scheduler's, and every waiting pod is tried again and again. The spike saw 2,286 writes in 38 s for 3,000 pods |
+| The adapter pins its choice in the gated pod's affinity | Affinity can only be narrowed, so a pod whose node fails a filter is stuck |
+| **The placer picks, keeps the room, nominates that node, and lifts the gate** | Chosen. The scheduler tries a nominee first, alone. If that fails it filters every node, and the pod goes through the placer again, held to that list |
+
+A gate can be lifted only once, so a wrong guess leaves a pod with the scheduler for good. Two things keep that rare. The adapter watches Nodes, and applies selectors and taints with Kubernetes' own library: otherwise
+a tainted node, being the emptiest, would draw every offer. And the scheduler's last list stands for 15 s for all pods of the same wishes, so that they keep their gates while those nodes are full.
+
+"No room" is sent to the scheduler as an error, which it retries with a backoff. As far as we know its queue, a pod that an extender finds unschedulable waits for the five-minute flush. That was not run.
+
+## Figures
+
+`.ci/kube lent` has a real API server, etcd, kube-scheduler, broker and adapter, and real agents on 5,000 simulated machines. The kubelets are stood in for. All that the adapter hears from the broker is 3 s late,
+and services take the memory of 1,500 nodes in the middle of 40 s. The machines' own records are checked against each binding.
+
+On 14 cores that other work had loaded to 70, it started 69 pods a second, and bound none of 7,267 to a node that had not admitted it. Nodes refused 820 requests.
+
+A pod costs the API server 5 writes before its kubelet has it: its creation, the nominee, the gate, the binding and one event. The API server is the limit, at about 58 ms of CPU for each pod on that
+machine, beside 12 ms in the scheduler. A profile put 23% of it in the chart's three admission policies, so lent pods now pass through one.
+
+## Groups
+
+Two groups that each keep half of the room wait for ever. One group at a time in line would let a group that is over its quota block all others. So every whole group enters the line, but only one may keep
+a part of its room; any other gives that back at once. Lifting gates together was not enough either, since a node may then refuse one member. So none is bound until all are admitted. An admission that no kubelet
+claims ends after 2 minutes, which bounds that wait with no code here.
+
+## What the tests found
+
+- The model of the core (`lentmodel_test.go`) crashed it on its first seed: the scheduler may ask about a member of a group that is out of line.
+- With `managedResources`, the scheduler skips the extender for a pod that requests none of them, and binds it itself. The chart has the scheduler ignore the resources' group instead.
+- The webhook's second pass, which the API server makes after any later webhook's change, gave the first container the whole pod's memory as its own limit.
+- A wrong guess: pods of 35 GiB would fill simulated nodes. They were killed for their small pages within seconds, so the tests cap each node by policy.
+
+## Left open
+
+- Preferred affinity and soft spreading are ignored, since the extender returns one node.
+- A pod that is tied by a volume to a full node is retried every 8 s, with no write, but each try filters every Node. Thousands of those would slow the scheduler.
+- A group's size is needed again once none of its members runs, so a Job's last pod can wait for ever. It is told so in an event.

@@ -23,13 +23,23 @@ func (p *plan) demands() []reclaim.Demand {
 	return p.forLease(all)
 }
 
+// slightExcess is the share of the budget up to which batch gets a moment to come back within it.
+const slightExcess = 1.5
+
 // forBounds restores the tolerance. That is for the next race, so to restore it during one would only add to its cost.
 // Nor is it known at a first reading, which can't tell whether the services sleep.
 func (p *plan) forBounds(all []reclaim.Demand) []reclaim.Demand {
 	if !p.Holding && (p.Load.Span == 0 || p.Racing || p.last.Hurry || p.breaker.debt > 0) {
 		return all
 	}
-	return p.Excesses(all, p.headStart())
+	more := p.Excesses(all, p.headStart())
+	if len(more) == len(all) || p.withinAt == 0 {
+		p.withinAt = p.now
+	}
+	if !p.Holding && p.now.Sub(p.withinAt) < RoundEvery && p.atRisk < slightExcess*p.Budget && p.All.Longest <= p.MostForOne && !p.surges.wary(p.now) {
+		return all // An exit or a collapse may well mend it.
+	}
+	return more
 }
 
 // forPlanner turns the planner's evictions into demands. They are dropped while services are recovering, or other kills are due.

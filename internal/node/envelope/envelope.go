@@ -43,6 +43,7 @@ type Envelope struct {
 	clearIdle   float64       // The most cores that have been idle since a deadline came in sight.
 	atRisk      float64       // The core-seconds that the services would lose in the worst surge.
 	usedWhenFit grant.Bytes   // What they held when batch was last within its room.
+	withinAt    mono.Time     // When batch was last within their tolerance.
 	lookedAt    mono.Time
 	batchMemory grant.Bytes // Then.
 	tookOverAt  mono.Time   // When it last followed another process, whose victims may have left a queue.

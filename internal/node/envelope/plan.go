@@ -37,7 +37,7 @@ func (p *plan) run() (hurry bool) {
 	}
 	v := p.victims(p.taken)
 	resting := p.breaker.open(p.now) && p.last.Hurry
-	pilingUp := v.killed > 0 && p.Grown(time.Second) > p.Free // One at a time, they hurt less than all together at the last moment.
+	pilingUp := v.killed > 0 && p.Grown(time.Second) > p.Free && !p.hurts(v.Count) // One at a time, they hurt less than all together at the last moment.
 	hurry = v.Count > 0 && (p.Holding || pilingUp || p.Pressed(v.Batch) || p.crowding(v) || p.orders.Deadline >= Due || v.oldest > overdue || resting)
 	if slowed := p.breaker.spell.open(p.now) || hurry && p.hurts(v.Busy); slowed && p.Load.Span > 0 && !p.putOff {
 		hurry = p.bringForward(chosen[due:]) || hurry
@@ -98,9 +98,9 @@ func (p *plan) takeBatch(waiting []reclaim.Victim) {
 	bearable := func(b reclaim.Batch) bool {
 		most := batchShare * p.Budget
 		if p.hurts(1) {
-			most *= p.left().Seconds() / reclaim.Recovery.Seconds()
+			return p.CostOf(b) <= most*p.left().Seconds()/reclaim.Recovery.Seconds()
 		}
-		return p.CostOf(b) <= most
+		return p.CostOf(b) <= most && !p.hurts(b.Busy)
 	}
 	for _, k := range wanted {
 		more, first := all.With(reclaim.PagesOf(k.Container)), all.Count == 0 && !p.breaker.spell.open(p.now)
@@ -131,6 +131,9 @@ func (p *plan) makeRoom(waiting []reclaim.Victim) {
 	}
 }
 
+// young is the steps for which a jump in the load may be the first sign of a surge.
+const young = 6
+
 // bringForward is for a slowdown that is under way. It finds the kills that could be forced before that is over. If they would
 // then make it last too long, it takes them now, as far as they fit, and reports true.
 func (p *plan) bringForward(waiting []reclaim.Victim) bool {
@@ -158,7 +161,6 @@ func (p *plan) bringForward(waiting []reclaim.Victim) bool {
 		certain = certain[:len(p.taken)]
 	}
 	// More growth is only a risk. Kills against it are worth making only if the slowdown is sure, and so is its beginning.
-	const young = 6 // Steps.
 	all := certain
 	if end >= 0 && dying.Count > 0 || p.Load.Steady <= young && left > reclaim.Recovery-young*host.Step {
 		all = p.forestall(certain, idle, latest, end >= 0 && dying.killed > 0)
@@ -202,7 +204,7 @@ func (p *plan) forestall(taken []reclaim.Victim, idle float64, latest time.Durat
 			taken = all
 		}
 	}
-	if p.surges.gradual(p.now) {
+	if p.surges.gradual(p.now) || !p.surges.wary(p.now) && p.Load.steady > young {
 		return taken
 	}
 	if latest <= host.Step {

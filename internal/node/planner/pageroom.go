@@ -19,12 +19,21 @@ func pageRoom(e *envelope.Envelope, others []reclaim.Pages, shown grant.PageRoom
 	}
 	largest := func(shown grant.Bytes, huge float64) grant.Bytes {
 		return climb(shown, func(request grant.Bytes) bool {
-			pages[len(others)] = reclaim.Pages{Request: request, Priority: priority}.Filled(max(huge, min(grant.UsualHuge, 1-float64(mostSmall)/float64(request))))
+			pages[len(others)] = filled(reclaim.Pages{Request: request, Priority: priority}, huge, mostSmall)
 			return request <= 2*e.Idle && e.Fits(pages)
 		})
 	}
 	small := largest(shown.Small, 0)
 	return grant.PageRoom{Small: small, Huge: max(small, largest(shown.Huge, grant.UsualHuge))}
+}
+
+// slowEnough is the small pages from which a container frees next to nothing in the time that a surge leaves. With more it takes
+// no more of the others' room, and only nears the bound on a single container.
+const slowEnough = 5 * grant.GiB / 2
+
+// filled is [reclaim.Pages.Filled] with at most so much in small pages, or the usual share if that is more.
+func filled(p reclaim.Pages, huge float64, mostSmall grant.Bytes) reclaim.Pages {
+	return p.Filled(max(huge, min(grant.UsualHuge, 1-float64(mostSmall)/float64(p.Request))))
 }
 
 // climb moves a size to about the largest that fits. Each change is sent to the scheduler, so it moves in steps of an eighth,

@@ -68,7 +68,7 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 	w.expected = w.expected[:0]
 	for i := range containers {
 		if k := &containers[i]; k.Phase < host.Dying {
-			w.expected = append(w.expected, w.fear(k))
+			w.expected = append(w.expected, w.fear(k, slowEnough))
 			cost += w.expected[len(w.expected)-1].Cost()
 		}
 	}
@@ -78,7 +78,7 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 		o.SmallPages, o.HugePages = alone.Small, alone.Huge
 	}
 	if newSecond || max(cost-w.cost, w.cost-cost) > cost/50 {
-		o.Room, w.cost = pageRoom(e, w.expected, o.Room, reclaim.MostSmall*4/5), cost
+		o.Room, w.cost = pageRoom(e, w.expected, o.Room, 2*slowEnough), cost
 	}
 }
 
@@ -121,9 +121,9 @@ func (w *waiting) expect(k *host.Container) reclaim.Pages {
 }
 
 // fear is expect for the room that is shown to others. It counts on no more huge pages than a paused container has shown.
-func (w *waiting) fear(k *host.Container) reclaim.Pages {
+func (w *waiting) fear(k *host.Container, mostSmall grant.Bytes) reclaim.Pages {
 	if k.Paused {
-		return reclaim.PagesOf(k).Filled(w.pauses[k.ID].shown)
+		return filled(reclaim.PagesOf(k), w.pauses[k.ID].shown, mostSmall)
 	}
 	return w.expect(k)
 }
@@ -182,7 +182,7 @@ func (w *waiting) settle(k *host.Container, containers []host.Container, e *enve
 // slowToFree returns the end of a container that found no room, from which a scheduler learns what it needs. It may use less than
 // it requests, so that is put at no more than most.
 func (w *waiting) slowToFree(k *host.Container, cause container.Cause, most grant.Bytes, e *envelope.Envelope) container.End {
-	need := max(1, min(w.fear(k).AsSmall(), most)/grant.MiB)
+	need := max(1, min(w.fear(k, k.Request.Memory).AsSmall(), most)/grant.MiB)
 	remark := map[container.Cause]string{
 		container.CauseStaysSmall:    "; its program keeps the rest small on any node",
 		container.CauseMightFitAlone: "; it might fit this node alone",

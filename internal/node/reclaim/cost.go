@@ -15,9 +15,6 @@ const (
 	inodePrice = 5 / float64(grant.GiB)
 )
 
-// MostSmall is the small pages that take LongestTeardown to free. No container holds more, on any node.
-var MostSmall = grant.Bytes(LongestTeardown.Seconds() / smallPrice)
-
 // contention returns how many times dearer small pages are, while so many victims free them on a machine of so many cores.
 func contention(victims, cores float64) float64 {
 	x := (min(max(victims, 1), contendedAt) - 1) / (contendedAt - 1)

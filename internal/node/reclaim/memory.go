@@ -33,6 +33,7 @@ type Memory struct {
 
 	each   []holder // The services, in the sample's order, and last the other processes.
 	grower string   // Which of them last grew most. Only a kill's detail reads it.
+	grewAt mono.Time
 }
 
 // Others is what a kill's detail calls everything that is neither batch nor a service.
@@ -48,7 +49,7 @@ func (m *Memory) noteGrower(s *host.Sample) {
 	if len(m.each) != len(s.Services)+1 {
 		m.each, m.grower = make([]holder, len(s.Services)+1), ""
 	}
-	if m.Growth == 0 {
+	if s.At.Sub(m.grewAt) > 2*Restore { // A kill may come that long after its cause.
 		m.grower = ""
 	}
 	most := grant.MiB
@@ -58,7 +59,7 @@ func (m *Memory) noteGrower(s *host.Sample) {
 			is = holder{s.Services[i].Name, s.Services[i].Memory}
 		}
 		if is.name == was.name && is.held-was.held > most {
-			m.grower, most = is.name, is.held-was.held
+			m.grower, m.grewAt, most = is.name, s.At, is.held-was.held
 		}
 		m.each[i] = is
 	}

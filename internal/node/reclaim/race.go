@@ -186,6 +186,9 @@ func (r *Race) play(c course) Outcome {
 			done = k.cost
 		}
 	}
+	// A jump in the load may call for the same kills beforehand, and takes some steps to see. They must fit the rest.
+	const afterAJump = 0.85
+	t.Lost = max(t.Lost, t.teardown/afterAJump)
 	return t.Outcome
 }
 
@@ -193,7 +196,7 @@ func (r *Race) play(c course) Outcome {
 type timeline struct {
 	course
 	Outcome
-	held float64
+	held, teardown float64
 }
 
 // pass lets so many seconds go by, in which victims free memory at some rate on some cores.
@@ -209,6 +212,7 @@ func (t *timeline) pass(span, rate, cores float64) {
 		t.Lost += (until - from) * (t.Cores - cores)
 	}
 	t.now, t.held, t.Lost = t.now+span, t.held-span*rate, t.Lost+span*cores
+	t.teardown += span * cores
 }
 
 // positive narrows an interval of x to where start + slope*x is above zero.

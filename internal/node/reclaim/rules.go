@@ -139,7 +139,7 @@ func (n *Node) blame(outcome Outcome) Size {
 }
 
 func (n *Node) whyTooSlow() container.End {
-	return because("services held %v and may claim all but %v; batch held more than could be freed in time if they did", n.Used, n.Unrequested)
+	return because("%s; they may claim all but %v, and batch held more than could be freed in time if they did", n.DescribeUse(), n.Unrequested)
 }
 
 // Excesses appends the demands that bring batch back within the Tolerance, for services that leave so much idle.

@@ -14,6 +14,8 @@ const (
 	LeastHigh = 32 * grant.MiB
 	// overshoot is how far a container may pass its High before it is paused.
 	overshoot = 48 * grant.MiB
+	// SlowToFree is the small pages from which a container frees next to nothing in the time that a surge leaves.
+	SlowToFree = 5 * grant.GiB / 2
 	// turns is how many paused containers may grow in one look. It bounds what a look costs.
 	turns = 8
 )
@@ -80,15 +82,21 @@ func (g *growth) give(e *Envelope, containers []host.Container, pages []reclaim.
 	}
 	fits := func(n int) bool {
 		grow(strides[n])
-		return e.Fits(pages)
+		t := e.room.Tolerance
+		if len(some) == 1 && pages[some[0]].Small > SlowToFree { // It must not take the last of the room that quick ones need.
+			t.MostEmptying *= growUpTo
+		}
+		return e.room.race.Fits(pages, &t, e.Idle)
 	}
 	shortest := len(strides) - 1
 	switch {
 	case longest == 0 || fits(0):
 	case !fits(shortest):
 		grow(0)
-	default:
-		grow(strides[1+sort.Search(shortest-1, func(n int) bool { return strides[1+n] < longest && fits(1+n) })])
+	default: // One that has yet to show that its memory turns huge is not let take much.
+		grow(strides[1+sort.Search(shortest-1, func(n int) bool {
+			return strides[1+n] <= min(longest, max(grant.GiB, 2*containers[some[0]].Huge)) && fits(1+n)
+		})])
 	}
 }
 

@@ -27,10 +27,6 @@ func pageRoom(e *envelope.Envelope, others []reclaim.Pages, shown grant.PageRoom
 	return grant.PageRoom{Small: small, Huge: max(small, largest(shown.Huge, grant.UsualHuge))}
 }
 
-// slowEnough is the small pages from which a container frees next to nothing in the time that a surge leaves. With more it takes
-// no more of the others' room, and only nears the bound on a single container.
-const slowEnough = 5 * grant.GiB / 2
-
 // filled is [reclaim.Pages.Filled] with at most so much in small pages, or the usual share if that is more.
 func filled(p reclaim.Pages, huge float64, mostSmall grant.Bytes) reclaim.Pages {
 	return p.Filled(max(huge, min(grant.UsualHuge, 1-float64(mostSmall)/float64(p.Request))))

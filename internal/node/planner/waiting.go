@@ -19,8 +19,6 @@ const (
 	stuckAfter = 300 * time.Millisecond
 	// It then waits for others to end: for roomWait, and half of the time that it has worked.
 	roomWait = 9 * time.Second
-	// longestPause is the most that it may be paused in all, while services are calm. With more it would not get its third of a minute.
-	longestPause = 38 * time.Second
 	// toJudge is the memory from which a container's share of huge pages says something of the rest.
 	toJudge = 128 * grant.MiB
 	// large is the request from which a container that has done no work is judged by that, and not by what it holds.
@@ -30,6 +28,13 @@ const (
 	// nextStride is what a stuck container needs room for, to go on.
 	nextStride = 64 * grant.MiB
 )
+
+// longestPause returns the most that a container may be paused in all, while services are calm. With more it would not get its third of
+// that minute, at the speed of a thread that has only the gaps of one core.
+func longestPause(e *envelope.Envelope) time.Duration {
+	speed := 0.1 + 0.8*e.Load.Usual/e.Cores
+	return max(3*roomWait/2, time.Minute-time.Duration(float64(time.Minute/3)/speed)).Round(time.Second)
+}
 
 // waiting follows the containers that the envelope has paused, because batch could not otherwise be freed in time. They wait
 // for a collapse of their memory, or for others to end, and the room that they need is shown to no other task.
@@ -58,6 +63,11 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 	for i := range containers {
 		w.follow(&containers[i], span)
 	}
+	o := &d.Outlook
+	if newSecond {
+		alone := pageRoom(e, nil, o.Alone(), math.MaxInt64)
+		o.SmallPages, o.HugePages = alone.Small, alone.Huge
+	}
 	// The youngest goes first, and one at a time, as that may make room for the others.
 	for i := range slices.Backward(containers) {
 		if k := &containers[i]; k.Paused && !d.Evicting(k) && w.settle(k, containers, e, d) {
@@ -68,17 +78,12 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 	w.expected = w.expected[:0]
 	for i := range containers {
 		if k := &containers[i]; k.Phase < host.Dying {
-			w.expected = append(w.expected, w.fear(k, slowEnough))
+			w.expected = append(w.expected, w.fear(k, envelope.SlowToFree))
 			cost += w.expected[len(w.expected)-1].Cost()
 		}
 	}
-	o := &d.Outlook
-	if newSecond {
-		alone := pageRoom(e, nil, o.Alone(), math.MaxInt64)
-		o.SmallPages, o.HugePages = alone.Small, alone.Huge
-	}
 	if newSecond || max(cost-w.cost, w.cost-cost) > cost/50 {
-		o.Room, w.cost = pageRoom(e, w.expected, o.Room, 2*slowEnough), cost
+		o.Room, w.cost = pageRoom(e, w.expected, o.Room, 2*envelope.SlowToFree), cost
 	}
 }
 
@@ -131,11 +136,16 @@ func (w *waiting) fear(k *host.Container, mostSmall grant.Bytes) reclaim.Pages {
 // settle evicts for a paused container that has waited for long enough, or would wait in vain. It reports whether it did.
 func (w *waiting) settle(k *host.Container, containers []host.Container, e *envelope.Envelope, d *Decision) bool {
 	p, worked := w.pauses[k.ID], time.Duration(float64(k.CPU)/max(1, k.Request.CPU.Cores()))
-	tired, unstarted := p.stuck >= roomWait+worked/2 || p.total >= longestPause, k.CPU < time.Second && p.total >= roomWait
-	if !tired && !unstarted && (p.stuck < stuckAfter || !k.Collapsed) {
+	longest, byRequest := longestPause(e), k.Request.Memory >= large && k.CPU < time.Second
+	tired, unstarted := p.stuck >= roomWait+worked/2 || p.total >= longest, k.CPU < time.Second && p.total >= roomWait
+	if !tired && !unstarted && (!k.Collapsed || p.stuck < stuckAfter && (!byRequest || k.Memory < grant.GiB)) {
 		return false
 	}
-	next, byRequest := reclaim.PagesOf(k).GrownBy(nextStride), k.Request.Memory >= large && k.CPU < time.Second
+	next := reclaim.PagesOf(k).GrownBy(nextStride)
+	tooSlow := p.total >= longest
+	if unstarted && byRequest && !k.Collapsed && p.total < roomWait+time.Second { // Then its pace so far decides.
+		tooSlow = p.total.Seconds()*k.Request.Memory.GiB() > longest.Seconds()*k.Memory.GiB()
+	}
 	fitsWithout := func(own reclaim.Pages, goes func(*host.Container) bool) bool {
 		pages := []reclaim.Pages{own}
 		for i := range containers {
@@ -163,7 +173,7 @@ func (w *waiting) settle(k *host.Container, containers []host.Container, e *enve
 	if unstarted { // It has nothing to lose, so to creep on is not enough.
 		next, tired = w.expect(k), true
 	}
-	if fitsWithout(next, none) && p.total < longestPause { // It is about to go on.
+	if fitsWithout(next, none) && !tooSlow { // It is about to go on.
 		return false
 	}
 	if victims := reclaim.Victims(containers, grant.Resources{CPU: milli(next.Cost())}, inTheWay); len(victims) > 0 && k.Collapsed && fitsWithout(next, lesser) {

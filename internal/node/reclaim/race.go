@@ -54,7 +54,7 @@ func (r *Race) Fits(pages []Pages, t *Tolerance, idle grant.Bytes) bool {
 	if all.Longest > t.MostForOne || t.CostOf(all) > t.MostForAll {
 		return false
 	}
-	return r.plan(pages, t.sudden(idle, pages), t.Budget).Lost <= t.Budget && r.emptying <= longestEmptying.Seconds()
+	return r.plan(pages, t.sudden(idle, pages), t.Budget).Lost <= t.Budget && r.emptying <= t.MostEmptying
 }
 
 // Lost returns the core-seconds that such services would lose in the worst surge.

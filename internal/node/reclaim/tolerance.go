@@ -50,6 +50,8 @@ type Tolerance struct {
 	Budget float64
 	// MostForOne and MostForAll bound the cost of freeing one container, and of freeing all of them.
 	MostForOne, MostForAll float64
+	// MostEmptying bounds the seconds that all take to die together.
+	MostEmptying float64
 	// Unrequested is the memory that no service can claim without a hook holding its start.
 	Unrequested grant.Bytes
 	// Cores is the machine's, and LeastIdle those that the services leave in the surge.
@@ -72,7 +74,7 @@ func ToleranceOf(s *host.Sample, worst Surge) Tolerance {
 		target = unknownTarget
 	}
 	unclaimed := s.Capacity.Beyond(claimed)
-	t := Tolerance{Unrequested: unclaimed.Memory, Cores: max(s.Capacity.CPU.Cores(), 0.001), target: target}
+	t := Tolerance{Unrequested: unclaimed.Memory, Cores: max(s.Capacity.CPU.Cores(), 0.001), MostEmptying: longestEmptying.Seconds(), target: target}
 	t.fastest = worst.Growth * max(1, t.Cores-unclaimed.CPU.Cores())
 
 	// Lost CPU queues requests, which the idle cores then clear.

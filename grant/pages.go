@@ -32,14 +32,16 @@ func (o *Outlook) Admits(request, small, sent Bytes) bool {
 	if small <= 0 {
 		return request <= o.Largest(sent)
 	}
-	return o.Room == PageRoom{} || request+sent <= o.Room.For(request, small) || o.Room.Huge-sent >= o.HugePages*3/4 && o.Room.Small >= o.SmallPages*3/4
+	return o.Room == PageRoom{} || request+sent <= o.Room.For(request, small) || o.Room.Huge-sent >= o.HugePages*7/8 && o.Room.Small >= o.SmallPages*7/8
 }
 
-// Largest returns the largest request that Admits allows a container whose pages are not known. A quarter of them are taken to
-// stay small, which is the mean of a mixed fleet. A node that has two thirds of its room left tries any.
+// UnknownSmall is the part of its request that an unknown container is taken to keep in small pages. It is the mean of a mixed fleet.
+const UnknownSmall = 4
+
+// Largest returns the largest request that Admits allows such a container. A node that has two thirds of its room left tries any.
 func (o *Outlook) Largest(sent Bytes) Bytes {
-	room := o.Room.For(4, 1) - sent
-	if o.Room == (PageRoom{}) || room >= o.Alone().For(4, 1)*2/3 {
+	room := o.Room.For(UnknownSmall, 1) - sent
+	if o.Room == (PageRoom{}) || room >= o.Alone().For(UnknownSmall, 1)*2/3 {
 		return math.MaxInt64
 	}
 	return max(0, room)

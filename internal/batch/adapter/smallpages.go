@@ -34,7 +34,7 @@ type needs map[work]need
 // learn takes a pod's end. One that did without the room shows that the others of its work may.
 func (n needs) learn(now mono.Time, p *pod, end *container.End) {
 	known := n[p.work]
-	if end.SmallPages > 0 && p.work != "" {
+	if end.SmallPages > 0 && end.Cause.SlowToFree() && p.work != "" {
 		cause := end.Cause
 		if cause == container.CauseStaysSmall { // That is proof for this pod, but the others of its work may have other input.
 			cause = container.CauseSlowToFree

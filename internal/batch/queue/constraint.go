@@ -64,7 +64,7 @@ func (t *task) learnNeed() bool {
 
 // need returns the small pages that a node must be able to hold, for the task to be sent there.
 func (c *Core) need(now mono.Time, t *task) grant.Bytes {
-	if t.tries == nil || t.unheldAt != 0 && now.Sub(t.unheldAt) >= retry.SmallPagesLife {
+	if t.tries == nil || t.End.Reason == container.Exited || t.unheldAt != 0 && now.Sub(t.unheldAt) >= retry.SmallPagesLife {
 		return 0
 	}
 	// Only the end outlasts a takeover.

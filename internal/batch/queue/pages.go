@@ -35,10 +35,11 @@ func (t *task) program() program {
 	return program{Shape: t.shape}
 }
 
-// programPages is what the kills of some of a program's tasks have shown, so that the rest need not be killed to learn the same.
+// programPages is what the ends of some of a program's tasks have shown, so that the rest need not be killed to learn the same.
 type programPages struct {
-	small    grant.Bytes // The small pages that a task holds, if some node has room for those.
-	killedAt mono.Time
+	small   grant.Bytes // The mean of the small pages that its tasks hold, where some node has room for those.
+	ends    int
+	heardAt mono.Time
 
 	// While no node has, its tasks wait, and one at a time is tried, ever more seldom.
 	heldUntil mono.Time
@@ -53,20 +54,25 @@ func (c *Core) learnPages(now mono.Time, t *task, end *container.End) {
 	if end.SmallPages == 0 && len(c.programs) == 0 || c.session == nil {
 		return
 	}
-	p := c.programs[t.program()]
-	if end.SmallPages == 0 {
-		if p != nil && end.Reason == container.Exited {
-			p.finished, p.heldUntil = true, 0
-		}
+	p, exited := c.programs[t.program()], end.Reason == container.Exited
+	if end.SmallPages == 0 && (p == nil || !exited) {
 		return
 	}
 	if p == nil {
 		p = c.addProgram(now, t.program())
 	}
-	p.killedAt, p.detail = now, end.Detail
+	if end.SmallPages > 0 {
+		p.heardAt, p.detail = now, end.Detail
+	}
 	switch {
+	case exited:
+		const usualSmall = 12 // The part of their requests that most programs' pages cost.
+		p.finished, p.heldUntil = true, 0
+		p.add(cmp.Or(end.SmallPages, t.shape.Request.Memory/usualSmall))
 	case end.SmallPages <= c.mostSmallPages(now):
-		p.small = (3*cmp.Or(p.small, end.SmallPages) + end.SmallPages) / 4 // Tasks that differ are not held to their worst.
+		if t.Kills == 0 {
+			p.add(end.SmallPages)
+		}
 	case p.finished:
 	case t.id == p.trial:
 		_, p.wait = retry.Backoff(*end, 0, p.wait)
@@ -74,6 +80,12 @@ func (c *Core) learnPages(now mono.Time, t *task, end *container.End) {
 	case now >= p.heldUntil:
 		p.wait, p.heldUntil, p.trial = retry.FirstBackoff, now.Add(retry.FirstBackoff), 0
 	}
+}
+
+func (p *programPages) add(small grant.Bytes) {
+	const memory = 16 // About how many ends the mean rests on.
+	p.ends = min(p.ends+1, memory)
+	p.small += (small - p.small) / grant.Bytes(p.ends)
 }
 
 func (c *Core) addProgram(now mono.Time, key program) *programPages {
@@ -88,7 +100,7 @@ func (c *Core) addProgram(now mono.Time, key program) *programPages {
 	return c.programs[key]
 }
 
-func (p *programPages) stale(now mono.Time) bool { return now.Sub(p.killedAt) >= retry.SmallPagesLife }
+func (p *programPages) stale(now mono.Time) bool { return now.Sub(p.heardAt) >= retry.SmallPagesLife }
 
 // ownPages returns the small pages that the task's own kills have shown it to need, or zero.
 func (t *task) ownPages() grant.Bytes {
@@ -103,7 +115,7 @@ func (c *Core) laneOf(t *task) placement.Constraint {
 	constraint := t.constraint()
 	constraint.Pages = t.ownPages()
 	if constraint.Pages == 0 && len(c.programs) > 0 {
-		if p := c.programs[t.program()]; p != nil {
+		if p := c.programs[t.program()]; p != nil && p.small > t.shape.Request.Memory/grant.UnknownSmall {
 			constraint.Pages = p.small
 		}
 	}
@@ -128,7 +140,7 @@ func (c *Core) divertForPages(now mono.Time, t *task, node *session.Node) bool {
 		c.dropSpec(t) // A whole job may pass through here.
 		c.backOff(t, min(p.heldUntil, now.Add(retry.EarlyKill)))
 		return true
-	case p.small > 0 && !node.Grant.Outlook.Admits(t.shape.Request.Memory, c.laneOf(t).Pages, 0):
+	case c.laneOf(t).Pages > 0 && !node.Grant.Outlook.Admits(t.shape.Request.Memory, c.laneOf(t).Pages, 0):
 		c.dropSpec(t)
 		c.enqueue(t, c.placer.Divert)
 		return true

@@ -28,6 +28,7 @@ func (c *Core) Order(now mono.Time, o *link.Order) {
 	for _, id := range o.Settled {
 		if _, ok := c.peer.reported[id]; ok {
 			delete(c.peer.reported, id)
+			delete(c.costly, id)
 			c.host.Forget(id)
 		}
 	}

@@ -69,6 +69,7 @@ type Core struct {
 	fittedAt   mono.Time // When allocations last ran unsqueezed.
 	doomed     map[container.ID]doom
 	due        map[container.ID]doom // As in link.Order.
+	costly     costlyPages
 
 	peer peer
 }
@@ -79,7 +80,7 @@ func New(cfg Config, h host.Host, policy planner.Maker, out Out) *Core {
 	c := &Core{
 		cfg: cfg, host: h, policy: policy(h.Saved()), out: out,
 		leaseStart: armed.LeaseStart, lease: armed.Lease,
-		doomed: map[container.ID]doom{}, due: map[container.ID]doom{},
+		doomed: map[container.ID]doom{}, due: map[container.ID]doom{}, costly: costlyPages{},
 		peer: peer{patience: link.Silence, reported: map[container.ID]struct{}{}},
 	}
 	c.decision.Usage.Reserve.Memory, c.decision.Inherited = armed.Reserve, armed
@@ -157,6 +158,7 @@ func (c *Core) count(containers []host.Container) (ended bool) {
 			ended = true
 		} else {
 			c.allocated = c.allocated.Add(containers[i].Request)
+			c.costly.note(&containers[i])
 		}
 	}
 	return ended

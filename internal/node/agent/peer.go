@@ -132,7 +132,7 @@ func (c *Core) queueEnds(containers []host.Container) {
 		delete(c.due, k.ID)
 		if _, sent := p.reported[k.ID]; !sent && p.phase >= squaring {
 			p.reported[k.ID] = struct{}{}
-			p.ends, p.news = append(p.ends, link.Ended{ID: k.ID, End: k.End}), true
+			p.ends, p.news = append(p.ends, link.Ended{ID: k.ID, End: c.costly.endOf(k)}), true
 		}
 	}
 }

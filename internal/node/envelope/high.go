@@ -93,9 +93,9 @@ func (g *growth) give(e *Envelope, containers []host.Container, pages []reclaim.
 	case longest == 0 || fits(0):
 	case !fits(shortest):
 		grow(0)
-	default: // One that has yet to show that its memory turns huge is not let take much.
+	default:
 		grow(strides[1+sort.Search(shortest-1, func(n int) bool {
-			return strides[1+n] <= min(longest, max(grant.GiB, 2*containers[some[0]].Huge)) && fits(1+n)
+			return strides[1+n] < longest && fits(1+n)
 		})])
 	}
 }

@@ -85,6 +85,9 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 	if newSecond || max(cost-w.cost, w.cost-cost) > cost/50 {
 		o.Room, w.cost = pageRoom(e, w.expected, o.Room, 2*envelope.SlowToFree), cost
 	}
+	if len(w.expected) == 0 { // Their steps may differ.
+		o.Room = grant.PageRoom{Small: max(o.Room.Small, o.SmallPages), Huge: max(o.Room.Huge, o.HugePages)}
+	}
 }
 
 func (w *waiting) follow(k *host.Container, span time.Duration) {
@@ -142,10 +145,6 @@ func (w *waiting) settle(k *host.Container, containers []host.Container, e *enve
 		return false
 	}
 	next := reclaim.PagesOf(k).GrownBy(nextStride)
-	tooSlow := p.total >= longest
-	if unstarted && byRequest && !k.Collapsed && p.total < roomWait+time.Second { // Then its pace so far decides.
-		tooSlow = p.total.Seconds()*k.Request.Memory.GiB() > longest.Seconds()*k.Memory.GiB()
-	}
 	fitsWithout := func(own reclaim.Pages, goes func(*host.Container) bool) bool {
 		pages := []reclaim.Pages{own}
 		for i := range containers {
@@ -173,7 +172,7 @@ func (w *waiting) settle(k *host.Container, containers []host.Container, e *enve
 	if unstarted { // It has nothing to lose, so to creep on is not enough.
 		next, tired = w.expect(k), true
 	}
-	if fitsWithout(next, none) && !tooSlow { // It is about to go on.
+	if fitsWithout(next, none) && p.total < longest { // It is about to go on.
 		return false
 	}
 	if victims := reclaim.Victims(containers, grant.Resources{CPU: milli(next.Cost())}, inTheWay); len(victims) > 0 && k.Collapsed && fitsWithout(next, lesser) {

@@ -25,17 +25,26 @@ func contention(victims, cores float64) float64 {
 type Pages struct {
 	Memory, Request grant.Bytes
 	Huge, Small     grant.Bytes // The parts of Memory that a kill frees.
-	Inodes          grant.Bytes
-	Priority        int32
-	Dying           bool
+	// Aside is the part of Small that its other processes hold, beside the largest. Each frees its own on another core.
+	Aside    grant.Bytes
+	Inodes   grant.Bytes
+	Priority int32
+	Dying    bool
 }
+
+// mostAside is how many cores one container's processes are counted on to free their memory with.
+const mostAside = 3
 
 // PagesOf returns what a container holds now.
 func PagesOf(k *host.Container) Pages {
-	return Pages{
+	p := Pages{
 		Memory: k.Memory, Request: k.Request.Memory, Huge: min(k.Huge, k.Memory), Small: max(0, k.Memory-k.Huge-k.Dirty),
 		Inodes: k.Inodes, Priority: k.Priority, Dying: k.Phase >= host.Dying,
 	}
+	if k.LargestShare > 0 {
+		p.Aside = grant.Bytes((1 - min(max(k.LargestShare, 1.0/mostAside), 1)) * float64(p.Small))
+	}
+	return p
 }
 
 // GrownBy returns p with so many more bytes in small pages, up to its request.
@@ -57,6 +66,9 @@ func (p Pages) Cost() float64 {
 	return hugePrice*float64(p.Huge) + p.smallCost() + inodePrice*float64(p.Inodes)
 }
 
+// Time returns the seconds that this takes.
+func (p Pages) Time() float64 { return p.Cost() - smallPrice*float64(p.Aside) }
+
 // AsSmall returns the amount of small pages that would cost as much to free.
 func (p Pages) AsSmall() grant.Bytes { return grant.Bytes(p.Cost() / smallPrice) }
 
@@ -64,8 +76,8 @@ func (p Pages) smallCost() float64 { return smallPrice * float64(p.Small) }
 
 // freedIn returns what a victim gives back in its first seconds.
 func (p Pages) freedIn(seconds float64) grant.Bytes {
-	if cost := p.Cost(); cost > seconds {
-		return grant.Bytes(float64(p.Memory) * max(0, seconds) / cost)
+	if whole := p.Time(); whole > seconds {
+		return grant.Bytes(float64(p.Memory) * max(0, seconds) / whole)
 	}
 	return p.Memory
 }

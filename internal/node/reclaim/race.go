@@ -14,7 +14,7 @@ const longestEmptying = host.LongestHold - 3*host.Step
 // Race works out what the services would lose, if they took all the memory that they requested and batch were killed for it
 // at once. The zero value is ready, and a Race keeps its buffers between calls.
 type Race struct {
-	runners    []runner // Cheapest first.
+	runners    []runner // Quickest first.
 	candidates []*runner
 	emptying   float64 // The seconds until all would be gone, with none spared.
 }
@@ -22,11 +22,11 @@ type Race struct {
 // runner is a container in a race.
 type runner struct {
 	Pages
-	place  int     // Among the pages that Plan was given.
-	cost   float64 // Of the Pages.
-	spared bool    // It runs on in memory that no service has requested.
-	trying bool    // It is spared only if that turns out to help.
-	worth  float64 // What sparing it should gain, for each byte of its request.
+	place      int     // Among the pages that Plan was given.
+	cost, time float64 // Of the Pages.
+	spared     bool    // It runs on in memory that no service has requested.
+	trying     bool    // It is spared only if that turns out to help.
+	worth      float64 // What sparing it should gain, for each byte of its request.
 }
 
 // Outcome is how a race ends. Costs are in core-seconds, and times in seconds from the kills.
@@ -76,9 +76,9 @@ func (t *Tolerance) sudden(idle grant.Bytes, pages []Pages) course {
 func (r *Race) plan(pages []Pages, c course, enough float64) Outcome {
 	r.runners = r.runners[:0]
 	for i, p := range pages {
-		r.runners = append(r.runners, runner{Pages: p, place: i, cost: p.Cost()})
+		r.runners = append(r.runners, runner{Pages: p, place: i, cost: p.Cost(), time: p.Time()})
 	}
-	slices.SortFunc(r.runners, func(a, b runner) int { return cmp.Compare(a.cost, b.cost) })
+	slices.SortFunc(r.runners, func(a, b runner) int { return cmp.Compare(a.time, b.time) })
 	best := r.play(c)
 	r.emptying = best.now
 	if best.Lost <= enough || c.Unrequested == 0 {
@@ -152,7 +152,7 @@ type field struct {
 
 func (f *field) add(k *runner, sign float64) {
 	small := k.smallCost()
-	f.count, f.contending, f.rate = f.count+sign, f.contending+sign*small/k.cost, f.rate+sign*float64(k.Memory)/k.cost
+	f.count, f.contending, f.rate = f.count+sign*k.cost/k.time, f.contending+sign*small/k.time, f.rate+sign*float64(k.Memory)/k.time
 	f.cost, f.smallCost = f.cost+sign*k.cost, f.smallCost+sign*small
 }
 
@@ -175,15 +175,15 @@ func (r *Race) play(c course) Outcome {
 		}
 	}
 	t.pass(KillLatency.Seconds(), 0, 0)
-	var done float64 // The cost that each victim has got through.
+	var done float64 // How far each victim has got, in seconds alone.
 	for i := range r.runners {
 		if k := &r.runners[i]; !k.spared && !k.trying && k.cost > 0 {
-			if k.cost > done {
+			if k.time > done {
 				slowdown := victims.slowdown(c.Cores)
-				t.pass((k.cost-done)*slowdown, victims.rate/slowdown, min(victims.count, c.Cores))
+				t.pass((k.time-done)*slowdown, victims.rate/slowdown, min(victims.count, c.Cores))
 			}
 			victims.add(k, -1)
-			done = k.cost
+			done = k.time
 		}
 	}
 	// A jump in the load may call for the same kills beforehand, and takes some steps to see. They must fit the rest.

@@ -9,7 +9,7 @@ func TestTheRoomForATaskDependsOnItsPages(t *testing.T) {
 		want                 bool
 	}{
 		{3, 0, 0, true}, {4, 0, 0, false}, {3, 0, 1, false},
-		{2, 2, 0, true}, {3, 3, 0, false}, {3, 1, 0, true},
+		{2, 2, 0, true}, {3, 3, 0, false}, {3, 1, 0, false},
 	} {
 		if got := o.Admits(c.request*GiB, c.small*GiB, c.sent*GiB); got != c.want {
 			t.Errorf("%+v: got %v", c, got)

@@ -74,5 +74,5 @@ func (l *lane) pageCopies(n *node) float64 {
 	if l.Pages == 0 || n.Outlook.Room == (grant.PageRoom{}) {
 		return math.Inf(1)
 	}
-	return float64(n.Outlook.Room.For(l.Request.Memory, l.Pages)) / float64(l.Request.Memory)
+	return float64(n.Outlook.Room.Small) / float64(l.Request.Memory)
 }

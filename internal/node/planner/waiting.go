@@ -25,6 +25,8 @@ const (
 	large = 4 * grant.GiB
 	// leak is how much a paused container may grow in a second. The kernel leaves it a trace of CPU.
 	leak = 10 * grant.MiB
+	// mostCounted is the most small pages that one container counts for in the room. With more it would take no more of the others'.
+	mostCounted = 9 * grant.GiB / 2
 	// nextStride is what a stuck container needs room for, to go on.
 	nextStride = 64 * grant.MiB
 )
@@ -78,12 +80,12 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 	w.expected = w.expected[:0]
 	for i := range containers {
 		if k := &containers[i]; k.Phase < host.Dying {
-			w.expected = append(w.expected, w.fear(k, envelope.SlowToFree))
+			w.expected = append(w.expected, w.fear(k, mostCounted))
 			cost += w.expected[len(w.expected)-1].Cost()
 		}
 	}
 	if newSecond || max(cost-w.cost, w.cost-cost) > cost/50 {
-		o.Room, w.cost = pageRoom(e, w.expected, o.Room, 2*envelope.SlowToFree), cost
+		o.Room, w.cost = pageRoom(e, w.expected, o.Room, mostCounted), cost
 	}
 	if len(w.expected) == 0 { // Their steps may differ.
 		o.Room = grant.PageRoom{Small: max(o.Room.Small, o.SmallPages), Huge: max(o.Room.Huge, o.HugePages)}

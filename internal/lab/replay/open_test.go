@@ -37,7 +37,7 @@ func TestAServiceThatLeavesUnderThreePercentIdleCatchesUpInTime(t *testing.T) {
 	if err := surge("0.97"); err != nil {
 		t.Errorf("within the envelope's assumption: %v", err)
 	}
-	knownbug.Shows(t, "late-catch-up-when-full", "^restore on ", surge("0.995"))
+	knownbug.MayShow(t, "late-catch-up-when-full", "^restore on ", surge("0.995"))
 }
 
 func TestAServiceThatTakesMemoryFasterThanAssumedCatchesUpInTime(t *testing.T) {

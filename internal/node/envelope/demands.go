@@ -63,8 +63,8 @@ func (p *plan) forStarvation(all []reclaim.Demand) []reclaim.Demand {
 	ahead := time.Duration(0) // Unless one batch could not take them all, or a slowdown may make them early, only those that are due matter.
 	if p.Cost > p.perBatch() {
 		ahead = inSight
-	} else if p.breaker.spell.open(p.now) || p.Holding || len(all) > 0 {
-		ahead = RoundEvery + countAge
+	} else if p.Cost+p.atRisk > p.Budget || p.breaker.spell.open(p.now) || p.Holding || len(all) > 0 {
+		ahead = 2 * RoundEvery
 	}
 	for i := range p.containers {
 		k := &p.containers[i]

@@ -204,7 +204,7 @@ func (p *plan) forestall(taken []reclaim.Victim, idle float64, latest time.Durat
 			taken = all
 		}
 	}
-	if p.surges.gradual(p.now) || !p.surges.wary(p.now) && p.Load.steady > young {
+	if p.surges.gradual(p.now) || !p.surges.wary(p.now) && p.Load.Steady > young {
 		return taken
 	}
 	if latest <= host.Step {

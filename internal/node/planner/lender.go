@@ -71,7 +71,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 		p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
 	}
 	room := p.killAhead(s, containers, d) - bytes(r.unproven.memory)
-	p.waiting.step(s.At, containers, p.bounds, p.bounds.Load.Limit > 0 && p.estimate.demand < busyAbove*r.capacity, d)
+	p.waiting.step(s.At, containers, p.bounds, p.estimate.demand < busyAbove*r.capacity, d)
 	p.collapser.step(containers, &p.bounds.Node, d)
 	if fresh {
 		p.describe(s.At, containers, b, d)

@@ -26,7 +26,7 @@ const (
 	// leak is how much a paused container may grow in a second. The kernel leaves it a trace of CPU.
 	leak = 10 * grant.MiB
 	// mostCounted is the most small pages that one container counts for in the room. With more it would take no more of the others'.
-	mostCounted = 9 * grant.GiB / 2
+	mostCounted = 11 * grant.GiB / 2
 	// nextStride is what a stuck container needs room for, to go on.
 	nextStride = 64 * grant.MiB
 )
@@ -147,6 +147,10 @@ func (w *waiting) settle(k *host.Container, containers []host.Container, e *enve
 		return false
 	}
 	next := reclaim.PagesOf(k).GrownBy(nextStride)
+	tooSlow := p.total >= longest
+	if unstarted && p.total < roomWait+time.Second { // Then its pace so far decides.
+		tooSlow = p.total.Seconds()*k.Request.Memory.GiB() > 0.8*longest.Seconds()*k.Memory.GiB()
+	}
 	fitsWithout := func(own reclaim.Pages, goes func(*host.Container) bool) bool {
 		pages := []reclaim.Pages{own}
 		for i := range containers {
@@ -174,7 +178,7 @@ func (w *waiting) settle(k *host.Container, containers []host.Container, e *enve
 	if unstarted { // It has nothing to lose, so to creep on is not enough.
 		next, tired = w.expect(k), true
 	}
-	if fitsWithout(next, none) && p.total < longest { // It is about to go on.
+	if fitsWithout(next, none) && !tooSlow { // It is about to go on.
 		return false
 	}
 	if victims := reclaim.Victims(containers, grant.Resources{CPU: milli(next.Cost())}, inTheWay); len(victims) > 0 && k.Collapsed && fitsWithout(next, lesser) {
@@ -194,6 +198,9 @@ func (w *waiting) settle(k *host.Container, containers []host.Container, e *enve
 // it requests, so that is put at no more than most.
 func (w *waiting) slowToFree(k *host.Container, cause container.Cause, most grant.Bytes, e *envelope.Envelope) container.End {
 	need := max(1, min(w.fear(k, k.Request.Memory).AsSmall(), most)/grant.MiB)
+	if need > 2048 { // Each higher figure spares the task its backoff.
+		need = need / 512 * 512
+	}
 	remark := map[container.Cause]string{
 		container.CauseStaysSmall:    "; its program keeps the rest small on any node",
 		container.CauseMightFitAlone: "; it might fit this node alone",

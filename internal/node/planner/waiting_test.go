@@ -98,7 +98,7 @@ func TestAContainerThatCouldNotFitAloneGoesAtOnceAndSaysSoToAnySchedulerSince030
 }
 
 func TestAContainerStaysWhileItsCollapseCanEndInTime(t *testing.T) {
-	for secondsForAll, want := range map[float64]time.Duration{45: pauseAtLoad, 25: time.Minute} {
+	for secondsForAll, want := range map[float64]time.Duration{45: roomWait, 20: time.Minute} {
 		q := newQueue(4)
 		got := q.untilEvicted(func(k *host.Container) {
 			k.Huge = min(k.Request.Memory, k.Huge+bytes(4*host.Step.Seconds()/secondsForAll))

@@ -6,6 +6,7 @@ import (
 	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/planner"
+	"sublet.example/sublet/internal/node/reclaim"
 )
 
 // static lends only what no service has requested: a fleet with no colocation system.
@@ -36,7 +37,7 @@ func (static) Decide(s *host.Sample, containers []host.Container, d *planner.Dec
 		}
 		return c.Request
 	}
-	for _, i := range envelope.Victims(containers, over, live) {
+	for _, i := range reclaim.Victims(containers, over, live) {
 		d.Evict = append(d.Evict, envelope.Eviction{ID: containers[i].ID, Why: why})
 	}
 }

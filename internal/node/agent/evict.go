@@ -9,6 +9,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
 	"sublet.example/sublet/mono"
 )
 
@@ -233,7 +234,7 @@ func (c *Core) victims(now mono.Time, containers []host.Container, keep grant.Re
 	for i := range containers {
 		held = held.Add(staying(&containers[i]))
 	}
-	return envelope.Victims(containers, held.Beyond(keep), staying)
+	return reclaim.Victims(containers, held.Beyond(keep), staying)
 }
 
 // retire ends a container within the given time, with as much of its notice as fits. An urgent call cuts short

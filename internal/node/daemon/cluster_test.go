@@ -29,6 +29,7 @@ import (
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/reclaim"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/planner"
@@ -86,7 +87,7 @@ func (plainPolicy) Decide(s *host.Sample, containers []host.Container, d *planne
 		}
 		return k.Request
 	}
-	for _, i := range envelope.Victims(containers, grant.Resources{Memory: envelope.Total(containers, live).Memory - room}, live) {
+	for _, i := range reclaim.Victims(containers, grant.Resources{Memory: reclaim.Total(containers, live).Memory - room}, live) {
 		d.Add(&containers[i], container.ReclaimedMemory, "the services left "+room.String(), 0)
 	}
 	d.Offer = grant.Resources{CPU: s.Capacity.CPU, Memory: room / step * step}

@@ -81,7 +81,7 @@ func (p *plan) forOverdraft(all []reclaim.Demand) []reclaim.Demand {
 		return all
 	}
 	most := milli(3 * p.Load.SurelyIdle())
-	if p.sharing.Overcommits() || max(Allocated(p.containers).CPU, milli(p.offers.offered)) <= most && p.breaker.debt == 0 {
+	if p.sharing.Overcommits() || max(reclaim.Allocated(p.containers).CPU, milli(p.offers.offered)) <= most && p.breaker.debt == 0 {
 		p.borneAt = p.now
 	}
 	d := reclaim.Demand{Size: requestedCPU, Keep: grant.Resources{CPU: most * 5 / 6}, Within: mostOverdrawn - p.now.Sub(p.borneAt)}
@@ -108,11 +108,11 @@ func (p *plan) forLease(all []reclaim.Demand) []reclaim.Demand {
 func (p *plan) forNotices() []reclaim.Demand {
 	const readings = "the services had no core to spare, so every kill that was near was made at once"
 	all := []reclaim.Demand{{
-		Size: Request.If(func(k *host.Container) bool { return k.Phase == host.Warned }), // Its first reason stands.
+		Size: reclaim.Request.If(func(k *host.Container) bool { return k.Phase == host.Warned }), // Its first reason stands.
 		Why:  func() container.End { return container.End{Reason: container.ReclaimedCPU, Detail: readings} },
 	}}
 	if p.orders.Deadline == Expiring {
-		all = append(all, reclaim.Demand{Size: Request, Why: func() container.End {
+		all = append(all, reclaim.Demand{Size: reclaim.Request, Why: func() container.End {
 			return container.End{Reason: container.LeaseExpired, Detail: "the node's grant was not being renewed; " + readings}
 		}})
 	}
@@ -124,8 +124,8 @@ func (p *plan) forCPU(finding string) container.End {
 	return container.End{Reason: container.ReclaimedCPU, Detail: detail}
 }
 
-func only(id container.ID) Size {
-	return Request.If(func(k *host.Container) bool { return k.ID == id })
+func only(id container.ID) reclaim.Size {
+	return reclaim.Request.If(func(k *host.Container) bool { return k.ID == id })
 }
 
 func requestedCPU(k *host.Container) grant.Resources { return grant.Resources{CPU: k.Request.CPU} }

@@ -38,16 +38,17 @@ type Envelope struct {
 	room    room
 	surges  surges
 
-	last        host.Limits   // As of the last Clamp.
-	sharing     grant.Sharing // Likewise.
-	clearIdle   float64       // The most cores that have been idle since a deadline came in sight.
-	atRisk      float64       // The core-seconds that the services would lose in the worst surge.
-	usedWhenFit grant.Bytes   // What they held when batch was last within its room.
-	withinAt    mono.Time     // When batch was last within their tolerance.
-	lookedAt    mono.Time
-	batchMemory grant.Bytes // Then.
-	tookOverAt  mono.Time   // When it last followed another process, whose victims may have left a queue.
-	borneAt     mono.Time   // When their CPU was last within three times the idle cores.
+	last         host.Limits   // As of the last Clamp.
+	sharing      grant.Sharing // Likewise.
+	clearIdle    float64       // The most cores that have been idle since a deadline came in sight.
+	atRisk       float64       // The core-seconds that the services would lose in the worst surge.
+	usedWhenFit  grant.Bytes   // What they held when batch was last within its room.
+	withinAt     mono.Time     // When batch was last within their tolerance.
+	killingUntil mono.Time     // A second after the last victim.
+	lookedAt     mono.Time
+	batchMemory  grant.Bytes // Then.
+	tookOverAt   mono.Time   // When it last followed another process, whose victims may have left a queue.
+	borneAt      mono.Time   // When their CPU was last within three times the idle cores.
 }
 
 // Inherit takes over from an earlier agent, before the first Look. A race for memory may be under way.
@@ -104,10 +105,13 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	l.Clearing = e.Holding && (!e.Fitted() || r.putOff || behind)
 	e.breaker.shut = e.breaker.shut || l.Clearing
 	l.Hurry = victims.Count > 0 && (hurry || l.Clearing)
-	if e.clampCPU(s, victims, l); e.bracing(Allocated(containers).Memory) {
+	if e.clampCPU(s, victims, l); e.bracing(reclaim.Allocated(containers).Memory) {
 		l.CPU = 0
 	}
 
+	if victims.killed > 0 {
+		e.killingUntil = s.At.Add(time.Second)
+	}
 	e.Limit(s, l)
 	e.growth.plan(e, containers, !e.breaker.open(s.At) && !e.Holding)
 	e.growth.clamp(containers, l)
@@ -117,7 +121,7 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	// While hurt services rest, one more container would be one more to kill before they have had their calm.
 	if o.MostStarts = e.Starts; o.MostStarts == 0 || e.breaker.shut || e.breaker.open(s.At) && e.hurts(1) {
 		o.MostStarts = 1
-		if allocated := Allocated(containers); o.Offer.CPU > allocated.CPU { // Otherwise it is closed already, and needs no new version.
+		if allocated := reclaim.Allocated(containers); o.Offer.CPU > allocated.CPU { // Otherwise it is closed already, and needs no new version.
 			o.Offer.Memory = min(o.Offer.Memory, allocated.Memory)
 		}
 	}

@@ -181,7 +181,7 @@ func TestAHeldServiceWaitsUntilItsVictimsAreGone(t *testing.T) {
 	m.sample.Services = append(m.sample.Services, host.Service{Request: size(8, 64), Held: true})
 	o := m.step()
 	m.containers = slices.DeleteFunc(m.containers, func(k host.Container) bool { return o.Killing(&k) })
-	if left := Allocated(m.containers).Memory; !o.Limits.Clearing || !o.Limits.Hurry || left != 24*grant.GiB { // No race may follow.
+	if left := reclaim.Allocated(m.containers).Memory; !o.Limits.Clearing || !o.Limits.Hurry || left != 24*grant.GiB { // No race may follow.
 		t.Fatalf("%v of batch stays, under %+v", left, o.Limits)
 	}
 	if o = m.step(); o.Limits.Clearing {
@@ -208,7 +208,7 @@ func TestARestartOnAFullMachineKillsACostlyLoanInRounds(t *testing.T) {
 			t.Fatalf("one round cost %.2f core-seconds, of a budget of %.2f", cost, m.Budget)
 		}
 	}
-	if held := Allocated(m.containers).CPU; held > 3*grant.Core {
+	if held := reclaim.Allocated(m.containers).CPU; held > 3*grant.Core {
 		t.Errorf("batch still holds %v beside one idle core", held)
 	}
 }

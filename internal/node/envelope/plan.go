@@ -55,7 +55,7 @@ const batchShare = 0.8
 // perBatch returns the cost that each later batch of kills is counted on for. Containers that still run may never fall due,
 // so more is risked for them, while the services could bear much more.
 func (p *plan) perBatch() float64 {
-	if p.Load.BatchUsually > Allocated(p.containers).CPU.Cores()/5 {
+	if p.Load.BatchUsually > reclaim.Allocated(p.containers).CPU.Cores()/5 {
 		return batchShare * max(p.Budget, p.bearable()/2)
 	}
 	return batchShare * p.Budget

@@ -45,7 +45,7 @@ func TestABadStepClearsWhatALateRaceWouldNeedOnlyIfThatWouldLastTooLong(t *testi
 		}
 		m.jump(used)
 		m.run(4)
-		if held := Allocated(m.containers).Memory; cleared && held > m.Unrequested || !cleared && len(m.containers) < 24 {
+		if held := reclaim.Allocated(m.containers).Memory; cleared && held > m.Unrequested || !cleared && len(m.containers) < 24 {
 			t.Errorf("at %v cores, batch keeps %v", used, held)
 		}
 	}

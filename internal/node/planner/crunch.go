@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 type crunch struct {
 	speeds     *minute // That containers had.
 	containers []host.Container
-	size       envelope.Size
+	size       reclaim.Size
 	oldest     time.Duration // The greatest of their ages.
 	exitRate   float64       // The share of them that ends in a second at full speed.
 
@@ -44,7 +44,7 @@ type cut struct {
 
 // victims returns the containers to kill now, if any.
 func (c *crunch) victims(futures []future) []int {
-	all := envelope.Total(c.containers, c.size)
+	all := reclaim.Total(c.containers, c.size)
 	if all.CPU == 0 {
 		return nil
 	}
@@ -73,7 +73,7 @@ func (c *crunch) victims(futures []future) []int {
 func (c *crunch) cuts(held grant.MilliCPU) []cut {
 	cuts := []cut{{kept: c.held}}
 	for kept := held; kept > 0; {
-		next := cut{victims: envelope.Victims(c.containers, grant.Resources{CPU: held - kept + held/mostCuts + 1}, c.size)}
+		next := cut{victims: reclaim.Victims(c.containers, grant.Resources{CPU: held - kept + held/mostCuts + 1}, c.size)}
 		kept = held
 		for _, i := range next.victims {
 			kept -= c.containers[i].Request.CPU

@@ -11,9 +11,9 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
-	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/host/hosttest"
+	"sublet.example/sublet/internal/node/reclaim"
 )
 
 var size = hosttest.Size
@@ -361,7 +361,7 @@ func TestVictimsSpareASmallPickThatALargeOneCovers(t *testing.T) {
 		{ID: "large", Request: size(1, 8), CPU: 20 * time.Second},
 		{ID: "small", Request: size(1, 2), CPU: time.Second},
 	}
-	got := envelope.Victims(containers, size(0, 7), func(k *host.Container) grant.Resources { return k.Request })
+	got := reclaim.Victims(containers, size(0, 7), func(k *host.Container) grant.Resources { return k.Request })
 	if len(got) != 1 || got[0] != 1 {
 		t.Errorf("picked %v", got)
 	}

@@ -5,8 +5,8 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
 )
 
 const (
@@ -27,7 +27,7 @@ func (p *lender) killAhead(s *host.Sample, containers []host.Container, d *Decis
 	live := d.live
 	// The reading of other processes flickers as files are deleted. That may lower the offer, but the reserve bears it for what runs.
 	borne := min(s.OtherMemory, e.Reserve/4)
-	for _, i := range envelope.Victims(containers, grant.Resources{Memory: envelope.Total(containers, live).Memory - room - borne}, envelope.Size(live).If(e.Exposed)) {
+	for _, i := range reclaim.Victims(containers, grant.Resources{Memory: reclaim.Total(containers, live).Memory - room - borne}, reclaim.Size(live).If(e.Exposed)) {
 		d.Add(&containers[i], container.ReclaimedMemory, fmt.Sprintf("%s; a reserve of %v left %v", e.DescribeUse(), e.Reserve, room), 0)
 	}
 	if e.Growth > fastGrowth {

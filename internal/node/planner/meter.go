@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
 	"sublet.example/sublet/mono"
 )
 
@@ -81,7 +81,7 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 	}
 	if fresh {
 		m.began = cmp.Or(m.began, s.At)
-		weigh(envelope.Others, r.used, &m.otherUsual, m.began)
+		weigh(reclaim.Others, r.used, &m.otherUsual, m.began)
 	}
 	for i := range s.Services {
 		v, k := &s.Services[i], &m.replicas[i]

@@ -9,6 +9,7 @@ import (
 	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/headroom"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
 	"sublet.example/sublet/mono"
 )
 
@@ -172,10 +173,10 @@ func (p *overcommit) thin(c *cpuState, m *second, d *Decision) {
 		return
 	}
 	// One that sleeps is not slow, and its leaving would speed up nobody.
-	hungry := envelope.Size(d.live).If(func(k *host.Container) bool { return !k.Paused && k.Denied > min(c.now.Sub(k.Started), time.Minute)/4 })
+	hungry := reclaim.Size(d.live).If(func(k *host.Container) bool { return !k.Paused && k.Denied > min(c.now.Sub(k.Started), time.Minute)/4 })
 	excess := grant.Resources{CPU: milli((c.held.cpu - c.paused) * (1 - speed/ampleSpeed))}
 	chosen := envelope.Orders{Evict: p.evict}
-	for _, i := range envelope.Victims(c.containers, excess, hungry) {
+	for _, i := range reclaim.Victims(c.containers, excess, hungry) {
 		chosen.Add(&c.containers[i], container.ReclaimedCPU, tooLittleForAll(m, c.batch, d), cpuNotice)
 	}
 	p.evict = chosen.Evict

@@ -1,6 +1,8 @@
 package envelope
 
 import (
+	"time"
+
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
@@ -13,7 +15,7 @@ func (e *Envelope) mostCPUOffer(now mono.Time) grant.MilliCPU {
 		const margin = 0.98
 		cores = margin * grant.MaxOvercommit * e.Load.IdleAtLeast()
 	}
-	if e.breaker.spell.open(now) || now < e.killingUntil { // What victims take from the services passes for idle.
+	if e.breaker.spell.open(now) || now.Sub(e.killedAt) < time.Second { // What victims take from the services passes for idle.
 		cores = min(cores, max(e.offers.offered, e.breaker.clearing()))
 	}
 	return milli(cores)

@@ -38,17 +38,17 @@ type Envelope struct {
 	room    room
 	surges  surges
 
-	last         host.Limits   // As of the last Clamp.
-	sharing      grant.Sharing // Likewise.
-	clearIdle    float64       // The most cores that have been idle since a deadline came in sight.
-	atRisk       float64       // The core-seconds that the services would lose in the worst surge.
-	usedWhenFit  grant.Bytes   // What they held when batch was last within its room.
-	withinAt     mono.Time     // When batch was last within their tolerance.
-	killingUntil mono.Time     // A second after the last victim.
-	lookedAt     mono.Time
-	batchMemory  grant.Bytes // Then.
-	tookOverAt   mono.Time   // When it last followed another process, whose victims may have left a queue.
-	borneAt      mono.Time   // When their CPU was last within three times the idle cores.
+	last        host.Limits   // As of the last Clamp.
+	sharing     grant.Sharing // Likewise.
+	clearIdle   float64       // The most cores that have been idle since a deadline came in sight.
+	atRisk      float64       // The core-seconds that the services would lose in the worst surge.
+	usedWhenFit grant.Bytes   // What they held when batch was last within its room.
+	withinAt    mono.Time     // When batch was last within their tolerance.
+	killedAt    mono.Time     // When a victim was last dying.
+	lookedAt    mono.Time
+	batchMemory grant.Bytes // Then.
+	tookOverAt  mono.Time   // When it last followed another process, whose victims may have left a queue.
+	borneAt     mono.Time   // When their CPU was last within three times the idle cores.
 }
 
 // Inherit takes over from an earlier agent, before the first Look. A race for memory may be under way.
@@ -110,7 +110,7 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	}
 
 	if victims.killed > 0 {
-		e.killingUntil = s.At.Add(time.Second)
+		e.killedAt = s.At
 	}
 	e.Limit(s, l)
 	e.growth.plan(e, containers, !e.breaker.open(s.At) && !e.Holding)

@@ -67,10 +67,11 @@ func (p *plan) wanted(waiting []reclaim.Victim) []reclaim.Victim {
 	for soon < len(waiting) && waiting[soon].For.Within == reclaim.Soon {
 		soon++
 	}
-	var cost, spared, excess float64
+	var due reclaim.Batch
+	var spared, excess float64
 	for _, k := range waiting[soon:] {
-		cost += k.Cost()
-		excess = max(excess, cost-p.perBatch()*float64(max(1, k.For.Within/RoundEvery)))
+		due = due.With(reclaim.PagesOf(k.Container))
+		excess = max(excess, p.CostOf(due)-p.perBatch()*float64(max(1, k.For.Within/RoundEvery)))
 		if k.For.Within < 2*RoundEvery && !p.Exposed(k.Container) { // It could fall due in a race that does not count on killing it.
 			spared += k.Cost()
 			excess = max(excess, spared+p.atRisk-p.Budget)
@@ -165,9 +166,13 @@ func (p *plan) bringForward(waiting []reclaim.Victim) bool {
 	if end >= 0 && dying.Count > 0 || p.Load.Steady <= young && left > reclaim.Recovery-young*host.Step {
 		all = p.forestall(certain, idle, latest, end >= 0 && dying.killed > 0)
 	}
-	if len(all) == len(p.taken) {
-		return false
-	}
+	return len(all) > len(p.taken) && p.takeWhatFits(all, certain)
+}
+
+// takeWhatFits takes all of some victims, if the slowdown could still end in time. Otherwise it takes what it can of those that are certain
+// to go. Both lists begin with those that are taken already. It reports whether it took any more.
+func (p *plan) takeWhatFits(all, certain []reclaim.Victim) bool {
+	b, left := &p.breaker, p.left()
 	clearing := b.clearing()
 	if over := p.harm(p.victims(all).Batch, b.debt, clearing) - left - host.Step; over > 0 {
 		if over < 3*host.Step { // Nearly all fit, and then a race has little left to add.

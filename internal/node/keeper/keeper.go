@@ -150,7 +150,9 @@ func (c *Core) kill(containers []host.Container, w *host.Watch, silent bool) {
 }
 
 // crowded reports whether the services could need the cores of so many victims.
-func (c *Core) crowded(victims float64) bool { return c.node.LeastIdle < victims+max(1, c.node.Cores/8) }
+func (c *Core) crowded(victims float64) bool {
+	return c.node.LeastIdle < victims+max(1, c.node.Cores/8)
+}
 
 // limit lets no container grow, and holds a new service until it has its room.
 func (c *Core) limit(containers []host.Container, w *host.Watch, silent bool, l *host.Limits) {

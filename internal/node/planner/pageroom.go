@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/reclaim"
@@ -12,7 +14,7 @@ const leastRoom = grant.MiB
 // pageRoom moves a room that was shown earlier, to what one more container would find beside these pages. It is taken to
 // hold at most so much in small ones, so that the bound on a single container does not hide the room for those that are partly huge.
 func pageRoom(e *envelope.Envelope, others []reclaim.Pages, shown grant.PageRoom, mostSmall grant.Bytes) grant.PageRoom {
-	pages := append(others, reclaim.Pages{})
+	pages := slices.Concat(others, []reclaim.Pages{{}})
 	var priority int32
 	for _, p := range others {
 		priority = max(priority, p.Priority)

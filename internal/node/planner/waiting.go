@@ -21,6 +21,8 @@ const (
 	roomWait = 9 * time.Second
 	// toJudge is the memory from which a container's share of huge pages says something of the rest.
 	toJudge = 128 * grant.MiB
+	// cheap is the share of huge pages from which it should fit, once the collapses of others have ended.
+	cheap = 0.9
 	// large is the request from which a container that has done no work is judged by that, and not by what it holds.
 	large = 4 * grant.GiB
 	// leak is how much a paused container may grow in a second. The kernel leaves it a trace of CPU.
@@ -50,12 +52,12 @@ type waiting struct {
 // pause is what is known of a container that has been paused.
 type pause struct {
 	share, shown float64       // Of its memory: what should turn huge, and the most that has been.
-	total, stuck time.Duration // How long it has been paused lately, and how long since it last got further.
+	total, still time.Duration // How long it has been paused lately, and how long since it last got further.
 	since        mono.Time     // When that was,
 	memory, huge grant.Bytes   // and what it held then.
 }
 
-// step fills in d's evictions, and the room for more containers. calm says that batch has CPU, so that waiting counts.
+// step fills in d's evictions, and the room for more containers. calm says that the services are, so that waiting counts.
 func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.Envelope, calm bool, d *Decision) {
 	span := min(now.Sub(w.at), envelope.Patience)
 	newSecond := time.Duration(now)/time.Second != time.Duration(w.at)/time.Second
@@ -72,7 +74,7 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 	}
 	// The youngest goes first, and one at a time, as that may make room for the others.
 	for i := range slices.Backward(containers) {
-		if k := &containers[i]; k.Paused && !d.Evicting(k) && w.settle(k, containers, e, d) {
+		if k := &containers[i]; k.Paused && !d.Evicting(k) && w.settle(stuck{k, w.pauses[k.ID], containers, e, d}) {
 			break
 		}
 	}
@@ -104,7 +106,7 @@ func (w *waiting) follow(k *host.Container, span time.Duration) {
 	case p == nil:
 		return
 	case !k.Paused:
-		p.total, p.stuck = p.total-span, 0
+		p.total, p.still = p.total-span, 0
 		if p.total < 0 || k.Phase >= host.Dying {
 			delete(w.pauses, k.ID)
 		}
@@ -114,10 +116,10 @@ func (w *waiting) follow(k *host.Container, span time.Duration) {
 	if k.Collapsed && k.Memory >= toJudge {
 		p.share = float64(k.Huge+k.Dirty) / float64(k.Memory)
 	}
-	p.total, p.stuck = p.total+span, p.stuck+span
+	p.total, p.still = p.total+span, p.still+span
 	leaked := grant.Bytes(float64(leak) * w.at.Sub(p.since).Seconds())
 	if max(k.Memory-p.memory, k.Huge-p.huge) > nextStride/4+leaked {
-		p.stuck, p.since, p.memory, p.huge = 0, w.at, k.Memory, k.Huge
+		p.still, p.since, p.memory, p.huge = 0, w.at, k.Memory, k.Huge
 	}
 }
 
@@ -138,59 +140,86 @@ func (w *waiting) fear(k *host.Container, mostSmall grant.Bytes) reclaim.Pages {
 	return w.expect(k)
 }
 
-// settle evicts for a paused container that has waited for long enough, or would wait in vain. It reports whether it did.
-func (w *waiting) settle(k *host.Container, containers []host.Container, e *envelope.Envelope, d *Decision) bool {
-	p, worked := w.pauses[k.ID], time.Duration(float64(k.CPU)/max(1, k.Request.CPU.Cores()))
-	longest, byRequest := longestPause(e), k.Request.Memory >= large && k.CPU < time.Second
-	tired, unstarted := p.stuck >= roomWait+worked/2 || p.total >= longest, k.CPU < time.Second && p.total >= roomWait
-	if !tired && !unstarted && (!k.Collapsed || p.stuck < stuckAfter && (!byRequest || k.Memory < grant.GiB)) {
-		return false
-	}
-	next := reclaim.PagesOf(k).GrownBy(nextStride)
-	tooSlow := p.total >= longest
-	if unstarted && p.total < roomWait+time.Second { // Then its pace so far decides.
-		tooSlow = p.total.Seconds()*k.Request.Memory.GiB() > 0.8*longest.Seconds()*k.Memory.GiB()
-	}
-	fitsWithout := func(own reclaim.Pages, goes func(*host.Container) bool) bool {
-		pages := []reclaim.Pages{own}
-		for i := range containers {
-			if other := &containers[i]; other != k && !d.Evicting(other) && !goes(other) {
-				pages = append(pages, reclaim.PagesOf(other))
-			}
+// stuck is a paused container among the others.
+type stuck struct {
+	*host.Container
+	*pause
+	all []host.Container
+	e   *envelope.Envelope
+	d   *Decision
+}
+
+func everyone(*host.Container) bool { return true }
+
+// fitsWithout reports whether it could hold some pages, if some of the others were gone.
+func (k stuck) fitsWithout(own reclaim.Pages, goes func(*host.Container) bool) bool {
+	pages := []reclaim.Pages{own}
+	for i := range k.all {
+		if other := &k.all[i]; other != k.Container && !k.d.Evicting(other) && !goes(other) {
+			pages = append(pages, reclaim.PagesOf(other))
 		}
-		return e.Fits(pages)
 	}
-	all := func(*host.Container) bool { return true }
-	full := !fitsWithout(next, all)
-	if full && k.Collapsed || byRequest && !fitsWithout(w.expect(k), all) {
-		cause := container.CauseSlowToFree
-		if full && k.StaysSmall {
-			cause = container.CauseStaysSmall
-		}
-		d.AddEnd(k, w.slowToFree(k, cause, d.Outlook.SmallPages*3/2, e), 0)
-		return true
+	return k.e.Fits(pages)
+}
+
+// unstarted reports whether it has waited for all of roomWait, and done no work.
+func (k stuck) unstarted() bool { return k.CPU < time.Second && k.total >= roomWait }
+
+// tooSlow reports whether it has been paused for too long, or will have been at its pace so far.
+func (k stuck) tooSlow() bool {
+	longest := longestPause(k.e)
+	if k.unstarted() && k.Request.Memory >= large && k.total < roomWait+time.Second {
+		const margin = 0.8
+		return k.total.Seconds()*k.Request.Memory.GiB() > margin*longest.Seconds()*k.Memory.GiB()
 	}
+	return k.total >= longest
+}
+
+// displace evicts a container of a lower priority, if such make room for these pages. One that is tired of waiting also displaces
+// those that have done far less.
+func (k stuck) displace(own reclaim.Pages, tired bool) bool {
 	lesser := func(other *host.Container) bool {
-		return other.Priority < k.Priority || tired && other.Priority == k.Priority && other.CPU+time.Second < k.CPU/2
+		return !k.d.Evicting(other) && (other.Priority < k.Priority || tired && other.Priority == k.Priority && other.CPU+time.Second < k.CPU/2)
 	}
-	inTheWay := reclaim.Teardown.If(func(other *host.Container) bool { return lesser(other) && !d.Evicting(other) })
-	none := func(*host.Container) bool { return false }
-	if unstarted { // It has nothing to lose, so to creep on is not enough.
-		next, tired = w.expect(k), true
-	}
-	if fitsWithout(next, none) && !tooSlow { // It is about to go on.
+	victims := reclaim.Victims(k.all, grant.Resources{CPU: milli(own.Cost())}, reclaim.Teardown.If(lesser))
+	if len(victims) == 0 || !k.Collapsed || !k.fitsWithout(own, lesser) {
 		return false
 	}
-	if victims := reclaim.Victims(containers, grant.Resources{CPU: milli(next.Cost())}, inTheWay); len(victims) > 0 && k.Collapsed && fitsWithout(next, lesser) {
-		const readings = "the node could not free its memory in time, beside that of a container of a higher priority or with more done"
-		d.Add(&containers[victims[0]], container.ReclaimedMemory, readings, 0)
-		return true
+	const readings = "the node could not free its memory in time, beside that of a container of a higher priority or with more done"
+	k.d.Add(&k.all[victims[0]], container.ReclaimedMemory, readings, 0)
+	return true
+}
+
+// settle evicts for a paused container that has waited for long enough, or would wait in vain. It reports whether it did.
+func (w *waiting) settle(k stuck) bool {
+	worked, byRequest := time.Duration(float64(k.CPU)/max(1, k.Request.CPU.Cores())), k.Request.Memory >= large && k.CPU < time.Second
+	tired := k.still >= roomWait+worked/2 || k.unstarted() || k.tooSlow()
+	sampled := byRequest && k.Memory >= grant.GiB
+	if !tired && (!k.Collapsed || k.still < stuckAfter && !sampled) {
+		return false
+	}
+	next, most := reclaim.PagesOf(k.Container).GrownBy(nextStride), k.d.Outlook.SmallPages
+	cause, full := container.CauseSlowToFree, k.Collapsed && !k.fitsWithout(next, everyone)
+	if k.unstarted() { // It has nothing to lose, so to creep on is not enough.
+		next = w.expect(k.Container)
 	}
 	moving := func(other *host.Container) bool { return !other.Paused || !other.Collapsed }
-	if !tired && fitsWithout(next, moving) {
+	collapsing := func(other *host.Container) bool { return !other.Collapsed && k.share >= cheap }
+	switch {
+	case full && k.StaysSmall:
+		cause, most = container.CauseStaysSmall, most*3/2
+	case full || byRequest && !k.fitsWithout(w.expect(k.Container), everyone):
+		most = most * 3 / 2
+	case k.fitsWithout(next, collapsing) && !k.tooSlow(): // It is about to go on.
 		return false
+	case k.displace(next, tired):
+		return true
+	case !tired && k.fitsWithout(next, moving):
+		return false
+	default:
+		cause = container.CauseMightFitAlone
 	}
-	d.AddEnd(k, w.slowToFree(k, container.CauseMightFitAlone, d.Outlook.SmallPages, e), 0)
+	k.d.AddEnd(k.Container, w.slowToFree(k.Container, cause, most, k.e), 0)
 	return true
 }
 

@@ -45,7 +45,7 @@ func (p *plan) forBounds(all []reclaim.Demand) []reclaim.Demand {
 
 // forPlanner turns the planner's evictions into demands. They are dropped while services are recovering, or other kills are due.
 func (p *plan) forPlanner(all []reclaim.Demand) []reclaim.Demand {
-	recovering := p.breaker.spell.open(p.now) || p.now.Sub(p.tookOverAt) < reclaim.CatchUp+calm
+	recovering := p.breaker.spell.open(p.now) || p.now.Sub(max(p.tookOverAt, p.killedAt)) < reclaim.CatchUp+calm
 	if p.breaker.open(p.now) || p.Urgent() || recovering && p.hurts(1) {
 		return all
 	}

@@ -96,18 +96,18 @@ func (p *plan) takeBatch(waiting []reclaim.Victim) {
 			all = all.With(reclaim.PagesOf(k))
 		}
 	}
-	bearable := func(b reclaim.Batch) bool {
+	bearable := func(b reclaim.Batch, d *reclaim.Demand) bool {
 		most := batchShare * p.Budget
 		if p.hurts(1) {
 			return p.CostOf(b) <= most*p.left().Seconds()/reclaim.Recovery.Seconds()
 		}
-		return p.CostOf(b) <= most && !p.hurts(b.Busy)
+		return p.CostOf(b) <= most && (d.Within != reclaim.Soon || !p.hurts(b.Busy)) // With no deadline, a few at a time do no harm at all.
 	}
 	for _, k := range wanted {
 		more, first := all.With(reclaim.PagesOf(k.Container)), all.Count == 0 && !p.breaker.spell.open(p.now)
 		if k.Phase == host.Warned {
 			p.taken = append(p.taken, k)
-		} else if first || bearable(more) {
+		} else if first || bearable(more, k.For) {
 			all, p.taken = more, append(p.taken, k)
 		}
 	}

@@ -151,6 +151,13 @@ func (s *links) timesTo(name string) (roundTrip, sync time.Duration) {
 	return k.roundTrips.least(), k.answer.SyncTime
 }
 
+func (s *links) unreached(p Peer) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, path := s.ofLocked(p.Name, plain)
+	return path.broken()
+}
+
 func (s *links) refuses(name string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -58,12 +58,13 @@ func (l *Log) watchLeader(e *engine) {
 }
 
 // askAround does not wait for slow answers, which are recorded when they come. The next round then takes other connections,
-// so a leader that lives is heard although some packets are lost.
+// so a leader that lives is heard although some packets are lost. It leaves broken links to [Log.keepPacts], which asks one question at a
+// time: each would cost a dial, and a storm of those can keep an overloaded network from recovering.
 func (l *Log) askAround(own Standing) {
 	done := make(chan struct{})
 	l.workers.Go(func() {
 		defer close(done)
-		l.ask(l.gate.others(own))
+		l.ask(slices.DeleteFunc(l.gate.others(own), l.links.unreached))
 	})
 	select {
 	case <-done:

@@ -25,12 +25,13 @@ func TestArgo(t *testing.T) {
 		linuxtest.Layer(t, linuxtest.Entry{Name: "bin/argoexec", Content: r.read(argo, "bin/argoexec"), Mode: 0o755}))
 	r.Kubectl("label", "namespace", "default", lentpod.Label+"-")
 	r.Kubectl("apply", "--server-side", "-k", filepath.Join(argo, "crds"))
-	r.Kubectl("create", "configmap", "workflow-controller-configmap", "--from-literal=metricsConfig=enabled: false")
+	r.Kubectl("create", "configmap", "workflow-controller-configmap", "--from-literal=metricsConfig=enabled: false\n")
 	r.Kubectl("create", "rolebinding", "steps", "--clusterrole=cluster-admin", "--serviceaccount=default:default")
-	kubetest.Start(t, "env", "LEADER_ELECTION_DISABLE=true", filepath.Join(argo, "bin/workflow-controller"), "--kubeconfig", r.Kubeconfig, "--executor-image", executor)
+	controller := kubetest.Start(t, "env", "LEADER_ELECTION_DISABLE=true", filepath.Join(argo, "bin/workflow-controller"), "--kubeconfig", r.Kubeconfig, "--executor-image", executor)
 	r.Apply(strings.NewReplacer("docker.io/library/busybox:1.36", BusyBox, "memory: 128Mi", "memory: 1Gi",
 		"sleep 60;", "dd if=/dev/zero bs=900M count=1 iflag=fullblock | (head -c1; sleep 60; true);").Replace(kubetest.Example(t, "argo.md", "A workflow")))
 
+	controller.Await("the workflow to begin", func() bool { return r.Get("workflow/double", phase) != "" })
 	r.Guest("until pgrep -fx 'sleep 60'; do sleep 1; done")
 	first := r.Kubectl("get", "pods", "-o", "jsonpath={.items[0].metadata.name}")
 	checkout.surge()

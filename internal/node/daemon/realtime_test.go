@@ -68,6 +68,7 @@ func TestAServiceIsRealTimeOnlyWhileAgentAndKeeperRun(t *testing.T) {
 	if plain, above := classOf(n.plainPID), classOf(keeper); plain.Policy != unix.SCHED_NORMAL || above.Priority != 2 {
 		t.Errorf("the other service has %+v, and the keeper %+v", plain, above)
 	}
+	linuxtest.Eventually(t, "the agent keeps up", func() bool { return classOf(n.agent.Process.Pid).Policy == unix.SCHED_RR })
 	n.signal(n.agent.Process.Pid, syscall.SIGSTOP)
 	n.await("with a frozen agent it is normal", unix.SCHED_NORMAL)
 	linuxtest.Eventually(t, "it is in its own group", func() bool { return slices.Contains(sure(n.web.Group.Processes()), n.webPID) })

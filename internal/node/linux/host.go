@@ -20,7 +20,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/control"
 	"sublet.example/sublet/internal/node/driver/exec"
@@ -73,7 +72,7 @@ type Host struct {
 	lapses   lapses
 	remadeAt mono.Time
 
-	releasing offload.Call[struct{}] // Of the real-time services.
+	realTime realTimeWork
 
 	saves      chan []byte
 	stop       context.CancelFunc

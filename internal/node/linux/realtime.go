@@ -5,9 +5,12 @@ package linux
 import (
 	"log/slog"
 	"slices"
+	"time"
 
+	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/realtime"
+	"sublet.example/sublet/mono"
 )
 
 // realTimeFile, in a runDir, is the [realtime.Guard.File].
@@ -30,6 +33,12 @@ func (s site) guardRealTime(log *slog.Logger) *realtime.Guard {
 
 func (s site) releaseRealTime() { realtime.Release(s.Scope.Parent, s.dir.path(realTimeFile)) }
 
+// realTimeWork is what the agent does for real-time services, apart from its steps.
+type realTimeWork struct {
+	offload.Call[error]
+	keptUpAt mono.Time
+}
+
 // markRealTime sets [host.Service.RealTime]. While the keeper is silent, nothing would end an overload, so the agent takes the priority away itself.
 func (h *Host) markRealTime(readings []host.Service) {
 	services := h.gauge.services.list
@@ -37,10 +46,15 @@ func (h *Host) markRealTime(readings []host.Service) {
 		return
 	}
 	if h.keeper.silence > keeperLate {
-		_, _ = h.releasing.Try(0, func() struct{} { h.site.releaseRealTime(); return struct{}{} })
+		_, _ = h.realTime.Try(0, func() error { h.site.releaseRealTime(); return nil })
 		return
 	}
 	raised := realtime.Raised(h.site.dir.path(realTimeFile))
+	if now := mono.Now(); now.Sub(h.realTime.keptUpAt) >= time.Second {
+		h.realTime.keptUpAt = now
+		// If that fails, the agent may be late, and the keeper then ends the services' priority.
+		_, _ = h.realTime.Try(0, func() error { return realtime.KeepUp(h.site.Scope.Parent, len(raised) > 0) })
+	}
 	for i, s := range services {
 		readings[i].RealTime = slices.Contains(raised, s.Cgroup)
 	}

@@ -143,7 +143,7 @@ func (g *Guard) survey(lowered []string, why map[string]Verdict) survey {
 			continue
 		}
 		if len(s.threads) == 0 {
-			s.err = rise(g.Parent)
+			s.err = rise(g.Parent, keeper)
 		}
 		if s.err == nil && needsLift(g.Parent) {
 			lift(group, g.Parent)

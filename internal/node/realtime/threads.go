@@ -20,7 +20,9 @@ type class struct{ policy, priority uint32 }
 var (
 	normal  = class{unix.SCHED_NORMAL, 0}
 	service = class{unix.SCHED_RR, 1}
-	keeper  = class{unix.SCHED_RR | unix.SCHED_RESET_ON_FORK, 2} // It starts processes that belong in batch.
+	// These two start processes that belong in batch. The agent also unpacks images and copies output, so it only takes turns with the services.
+	agent  = class{unix.SCHED_RR | unix.SCHED_RESET_ON_FORK, service.priority}
+	keeper = class{unix.SCHED_RR | unix.SCHED_RESET_ON_FORK, service.priority + 1}
 )
 
 // change moves those of the threads that are of one class to another, and counts them. Any other class is the program's own choice.
@@ -102,12 +104,22 @@ func release(g, parent cgroup.Group) {
 	}
 }
 
-// rise puts the threads that this process has now above the services.
-func rise(parent cgroup.Group) error {
+// KeepUp is for the agent. While any service is real-time, it gives that priority to the threads that this process has now.
+// Otherwise it takes it away. It may wait long.
+func KeepUp(parent cgroup.Group, anyRealTime bool) error {
+	if anyRealTime {
+		return rise(parent, agent)
+	}
+	_, err := change(ownThreads(), service, normal)
+	return err
+}
+
+// rise gives a class to the threads that this process has now.
+func rise(parent cgroup.Group, to class) error {
 	var unlifted error
 	if is, err := unix.SchedGetAttr(os.Getpid(), 0); err == nil && is.Policy == normal.policy && needsLift(parent) {
 		unlifted = parent.Only(cgroup.CPU).Add(os.Getpid())
 	}
-	_, err := change(ownThreads(), normal, keeper)
+	_, err := change(ownThreads(), normal, to)
 	return errors.Join(unlifted, err)
 }

@@ -168,5 +168,5 @@ func (c *cluster) end() error {
 	for _, part := range slices.Backward(c.parts) {
 		part.Kill()
 	}
-	return errors.Join(c.node.Clear(), os.RemoveAll(c.home))
+	return errors.Join(c.node.Clear(), c.endRealTime(), os.RemoveAll(c.home))
 }

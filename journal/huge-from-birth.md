@@ -47,6 +47,9 @@ The agent copies those functions out of its own text, and writes ELF headers rou
 
 The machine was busy, so CPU times are good only to about 40%: Go, which nothing changes, took 8.3 and 12.1 s. What a kill costs was not measured again. It follows the share, by the prices in [cheap-memory.md](cheap-memory.md).
 
+`sublet bench-programs --cores 6 --seed 5 --heap 1Gi --quick --phase 15s --rush-for 5s --rush-memory 0.5`, with real-time services, ran once against a build with all of this off. **Both runs are void**, since the JVM missed its target alone in the rush.
+Sweeps took 0.006 of the idle CPU against 0.053, and pauses none against 0.019. No start was killed, against 3 of 18. Kept was 0.75 against 0.68, but finished work 0.73 against 0.74, perhaps because on a cold host the task now pays for new pages that its sweeper paid for.
+
 - V8's pages can't be huge at their first touch, since seven of the eight that share a huge page are in use before the last is mapped. So the library collapses each huge page as it is completed. The task pays for that copy, which the benchmark's *kept* counts as its work.
 - Go maps its heap anew for every 4 MiB, by its own system calls. The kernel copies a page that is written after a fork by itself, never the huge page round it. Both stay with the sweeper, which takes the pool to 70%.
 

@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
@@ -98,4 +101,24 @@ func TestARealTimeServiceThatTakesEveryCoreStarvesNobody(t *testing.T) {
 			n.await("it is normal", unix.SCHED_NORMAL)
 		})
 	}
+}
+
+func TestRealTimeServicesGiveWayToVictimsInAHurry(t *testing.T) {
+	n := newRealTimeNode(t, 0.1)
+	for i := range 10 { // The priority is gone for under a second, and a look may miss that.
+		id := container.ID(fmt.Sprint("victim-", i))
+		n.start(id, &container.Spec{
+			Command: linuxtest.Load("small", "deaf", "hold=400Mi"), Request: grant.Resources{CPU: 100, Memory: 500 * grant.MiB}, Deadline: 2 * time.Second,
+		})
+		normal := false
+		linuxtest.Eventually(t, "it has ended", func() bool {
+			normal = classOf(n.webPID).Policy == unix.SCHED_NORMAL
+			return normal || slices.Contains(n.ended(), id)
+		})
+		if normal {
+			n.end(id)
+			return
+		}
+	}
+	t.Error("the service kept its priority")
 }

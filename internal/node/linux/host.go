@@ -217,6 +217,7 @@ func (h *Host) Sample(s *host.Sample) (err error) {
 // Enforce implements [host.Enforcer]. It also fails if nothing would protect the services should the agent stop.
 func (h *Host) Enforce(l host.Limits) error {
 	err := h.enforcer.Enforce(l)
+	h.letVictimsRun(&l)
 	h.gate.enforced(l)
 	if err != nil {
 		h.remake()

@@ -42,7 +42,7 @@ type realTimeWork struct {
 // markRealTime sets [host.Service.RealTime]. While the keeper is silent, nothing would end an overload, so the agent takes the priority away itself.
 func (h *Host) markRealTime(readings []host.Service) {
 	services := h.gauge.services.list
-	if !slices.ContainsFunc(services, func(s *service) bool { return s.RealTime }) {
+	if !h.anyOptedIn() {
 		return
 	}
 	if h.keeper.silence > keeperLate {
@@ -57,5 +57,20 @@ func (h *Host) markRealTime(readings []host.Service) {
 	}
 	for i, s := range services {
 		readings[i].RealTime = slices.Contains(raised, s.Cgroup)
+	}
+}
+
+func (h *Host) anyOptedIn() bool {
+	return slices.ContainsFunc(h.gauge.services.list, func(s *service) bool { return s.RealTime })
+}
+
+// letVictimsRun takes the priority away while victims must free their memory at once. No weight wins a core from a real-time thread.
+// The keeper gives it back within a second.
+func (h *Host) letVictimsRun(l *host.Limits) {
+	if !l.Hurry || !h.anyOptedIn() {
+		return
+	}
+	if _, dying := h.table.Claim(); dying {
+		_, _ = h.realTime.Try(0, func() error { h.site.releaseRealTime(); return nil })
 	}
 }

@@ -210,7 +210,11 @@ func Raised(file string) (names []string) {
 
 // Release gives those the normal policy, for a process that can't count on their Guard. It may wait long.
 func Release(parent cgroup.Group, file string) {
-	for _, name := range Raised(file) {
+	names := Raised(file)
+	for _, name := range names { // First, since moving processes is slow.
+		_, _ = change(threadsOf(parent.Child(name)), service, normal) // Root is never refused that.
+	}
+	for _, name := range names {
 		release(parent.Child(name), parent)
 	}
 	_ = os.Remove(file) // Most nodes have none.

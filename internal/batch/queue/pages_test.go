@@ -1,0 +1,40 @@
+package queue
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/queue/queuetest"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+func TestTasksLikeOneThatNoNodeCanHoldAreTriedOneAtATimeAndSayWhy(t *testing.T) {
+	w := newWorld(t, 0)
+	w.settle()
+	w.holdSmall(640 * grant.MiB)
+	var ids []TaskID
+	for range 20 {
+		ids = append(ids, w.submit(queuetest.JobSpec()(0)))
+	}
+	kills := 0
+	for range 60 {
+		w.settleFor(time.Second)
+		for _, running := range w.running() {
+			w.end(running, container.ReclaimedMemory, 137)
+			end := &w.ends[len(w.ends)-1].End
+			end.Cause, end.SmallPages, end.Detail = container.CauseStaysSmall, 768*grant.MiB, "too slow"
+			kills++
+		}
+	}
+	told := 0
+	for _, id := range ids {
+		reason, detail := w.Explain(w.now, id)
+		told += oneIf(reason == pb.WaitReason_WAIT_REASON_FITS_NO_NODE && strings.HasSuffix(detail, "too slow"))
+	}
+	if kills < 2 || kills > 3 || told != len(ids)-kills {
+		t.Errorf("%d were killed in a minute, and %d say that they wait for that", kills, told)
+	}
+}

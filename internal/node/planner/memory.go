@@ -27,7 +27,18 @@ func (p *lender) killAhead(s *host.Sample, containers []host.Container, d *Decis
 	live := d.live
 	// The reading of other processes flickers as files are deleted. That may lower the offer, but the reserve bears it for what runs.
 	borne := min(s.OtherMemory, e.Reserve/4)
-	for _, i := range reclaim.Victims(containers, grant.Resources{Memory: reclaim.Total(containers, live).Memory - room - borne}, reclaim.Size(live).If(e.Exposed)) {
+	need := reclaim.Total(containers, live).Memory - room - borne
+	// Victims are ranked as if the growth went on, so that a large one counts for its size. No more of them are taken for that.
+	further := grant.Resources{Memory: need + min(e.Wanted, grant.Bytes(e.Growth/2))}
+	var ranked []int
+	if need > 0 {
+		ranked = reclaim.Victims(containers, further, reclaim.Size(live).If(e.Exposed))
+	}
+	for _, i := range ranked {
+		if need <= 0 {
+			break
+		}
+		need -= containers[i].Request.Memory
 		d.Add(&containers[i], container.ReclaimedMemory, fmt.Sprintf("%s; a reserve of %v left %v", e.DescribeUse(), e.Reserve, room), 0)
 	}
 	if e.Growth > fastGrowth {

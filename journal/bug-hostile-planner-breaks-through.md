@@ -33,4 +33,4 @@ Of 3,234 new hostile surges, two restore late. Both seeds held before these fixe
 | 12200887, 3 s | On 160 full cores, a round for the containers' third was followed within a second by 16 more kills |
 | 12200043, 2.2 s | On a full machine, a bad step was followed at once by three hurried victims, whose queue took 1.9 s to work off |
 
-`TestTheEnvelopeAloneKeepsThePromisesUnderAHostilePlanner` is expected to fail.
+`TestTheEnvelopeAloneKeepsThePromisesUnderAHostilePlanner` passes since [the rule was rebuilt](rebuilding-the-memory-rule.md). Other hostile seeds still restore late now and then.

@@ -91,3 +91,5 @@ and with no such tasks 0.53 (0.62). Claims are not the cause: with none it is 0.
 3. Send the room for a cheap task in the outlook, and leave the offer alone. That makes no reversal, and placement can then set aside a task that fits no empty node. Add room for known costly tasks, without gathering: with the bound it raised
    their share of `hover` from 7-8% to 12-14%, for 0.02 of harvest.
 4. Give the scenarios jobs whose tasks share their pages, and a guard on each class's share of what finishes. `largest_tasks_start_ratio` counts a start that is killed at once, so it rewards this churn.
+
+[The rule was later rebuilt](rebuilding-the-memory-rule.md), with room in the grant.

@@ -38,6 +38,8 @@ The figures before are from another day, on cores with more stolen. Of the 10.4 
 - Reusing connections hid a firewall that refuses only new ones, which is what votes use. An existing test caught it, so each peer is also dialled every 2 s.
 - With the leader's sync in the background, a deposed leader with a hung disk did hear of its successor, and then hung saving the term, before the library announced anything. The lead is now polled too.
 - A replica that reads its queue applies nothing, and after 128 commits the library stopped storing entries for it too. Two such stopped a leader that was ready. A follower whose state machine is busy is now told of no commits, and goes on storing.
+- The first audit of five members and five schedulers, on three cores, never recovered from a cut link: every handshake timed out. Each member with no leader dialled every peer several times a second, and the rig's proxy
+  searches every process for each connection. Broken links now get one question at a time. The same run then recovered, though the proxy still took most of a core in the cut. That is one run each way.
 
 ## Limits
 

@@ -182,8 +182,7 @@ func (c *cluster) damageMembersDisk(ctx context.Context, _ *rand.Rand) error {
 	if err := c.parts[name].Kill(); err != nil {
 		return err
 	}
-	segments, _ := filepath.Glob(filepath.Join(c.disk(name), "entries", "*")) // The pattern is sound.
-	file := slices.Max(append(segments, ""))
+	file := c.lastSegment(name)
 	data, err := os.ReadFile(file)
 	if err != nil || !bytes.Contains(data, []byte(ask.ID)) {
 		return errors.Join(fmt.Errorf("%s is not in %s", ask.ID, file), err)
@@ -198,10 +197,16 @@ func (c *cluster) damageMembersDisk(ctx context.Context, _ *rand.Rand) error {
 	}
 	said := c.output(name)[since:]
 	aside, _ := filepath.Glob(filepath.Join(c.disk(name), "damaged-*", "entries", filepath.Base(file))) // The pattern is sound.
-	if data, err = os.ReadFile(file); err != nil {
+	if data, err = os.ReadFile(c.lastSegment(name)); err != nil {
 		return err
 	}
 	c.log.Add(record.Event{Attempt: &record.Attempt{Guard: record.BadDisks, What: "a damaged disk", Said: string(said[:min(len(said), 400)]),
 		Allowed: len(aside) == 0 || bytes.Contains(data, forged) || !bytes.Contains(said, []byte("checksum"))}})
 	return nil
+}
+
+// lastSegment returns the file with a member's newest entries.
+func (c *cluster) lastSegment(name string) string {
+	segments, _ := filepath.Glob(filepath.Join(c.disk(name), "entries", "*")) // The pattern is sound.
+	return slices.Max(append(segments, ""))
 }

@@ -37,7 +37,7 @@ func TestArgo(t *testing.T) {
 	checkout.surge()
 	r.awaitEvent(first, "ReclaimedMemory", "")
 	checkout.calm()
-	r.Await("the workflow to end", func() bool { return r.Get("workflow/double", ".status.finishedAt") != "" })
+	r.Await("the workflow to end", func() bool { return r.Get("workflow/double", phase) != "Running" })
 	result := r.Get("workflow/double", `.status.nodes.*.outputs.parameters[0].value`)
 	if r.Get("workflow/double", phase) != "Succeeded" || !strings.Contains(result, "42") {
 		t.Errorf("the steps gave %q:\n%s", result, r.Get("workflow/double", ".status"))

@@ -34,7 +34,7 @@ const Patience = 8 * time.Minute
 type Options struct {
 	Driver string      // The kubelet's cgroup driver: systemd, or cgroupfs.
 	Memory grant.Bytes // The guest's. Zero means 4 GiB.
-	// CPUs is the guest's. Zero means 8. The kubelet and containerd get four, so the node has some to lend however slow the emulator is.
+	// CPUs is the guest's. Zero means 12. The kubelet and containerd get four, so the node has some to lend even on a busy host.
 	CPUs int
 	// Packaged runs the agent, the keeper and the plugin from the package's systemd units, and not from the chart's DaemonSet.
 	Packaged bool
@@ -68,7 +68,7 @@ func Start(t *testing.T, o Options) *Rig {
 	if os.Getenv(rootVariable) == "" {
 		t.Skip("this test needs a guest with a kubelet; .ci/pods makes one, and runs it")
 	}
-	o.Driver, o.Memory, o.CPUs = cmp.Or(o.Driver, "systemd"), cmp.Or(o.Memory, 4*grant.GiB), cmp.Or(o.CPUs, 8)
+	o.Driver, o.Memory, o.CPUs = cmp.Or(o.Driver, "systemd"), cmp.Or(o.Memory, 4*grant.GiB), cmp.Or(o.CPUs, 12)
 	r := &Rig{Options: o, t: t, ToAPIServer: new(netfault.Gate), ToBrokers: new(netfault.Gate), images: new(sync.Map), programs: t.TempDir()}
 	r.makeNetwork()
 	r.source = r.host("go", "list", "-m", "-f", "{{.Dir}}")

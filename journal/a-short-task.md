@@ -44,3 +44,23 @@ over half of the agent's time beside 100 young containers, and more than a start
 to 2.3%, both under the profiler. A task of under 100 ms may now count no memory.
 
 A fifth of the rest was a look for leftovers in each container, four times a second. It now skips one whose CPU time has not moved, so their grace may begin a second later.
+
+## Figures
+
+`tools/time-task`, in three alternating runs on a quiet virtual machine. The node had 4 cores, and the servers and clients 4. Times are medians, with the worst of all runs after them.
+
+| | 53a89d90 | 2c7e2d7d | Goal |
+| --- | --- | --- | --- |
+| `sublet version`, ms | 38, 40, 43 | 16, 21, 20 | |
+| `run -- true`, ms | 203, 225, 204; 273 | **85, 87, 84**; 129 | 80 |
+| The same with S3 | 199, 236, 258; 1,205 | 100, 102, 100; 151 | |
+| `job submit --wait`, ms | 550, 550, 553 | 96, 90, 90 | |
+| Python, from submit to result, ms | 140, 141, 140 | 81, 86, 81 | |
+| Agent and keeper for a short container, ms | 10.0, 10.9, 10.7 | **8.6, 9.3, 8.3** | 5 |
+| The whole node for one, ms | 25.7, 28.1, 27.8 | 25.0, 26.2, 24.5 | |
+| Those tasks a second | 131, 123, 116 | **115, 108, 116** | |
+| Agent and keeper with 100 containers, % of a core | 4.7, 5.5, 5.2 | 1.7, 1.8, 1.9 | 2 |
+| The same, MiB | 62 | 52 to 53 | 60 |
+
+On four cores of a busy machine `run -- true` took 64, 58 and 56 ms, against 186, 257 and 220, and 100 containers took 2.3 to 2.5%. The node of these runs has no services.
+The tasks a second fell on both machines, with idle CPU left, and the cause is not known. Much else changed between the two commits.

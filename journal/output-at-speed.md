@@ -57,3 +57,22 @@ A team is held back only after one of its copies has succeeded from a node that 
 With 2 to 30 ms between three zones and 0.1% loss, the other team's longest pause in starts fell from 33 s to 0.8 s, and on one node from 50 s to 2.5. With no load it is 0.3 s. That is one run.
 
 **Not solved.** Thousands of outputs of just under 64 KiB still close their nodes to all teams. Streamed standard input is one piece of 256 KiB for each round trip.
+
+## Figures
+
+`tools/time-task`, in three alternating runs on a quiet virtual machine. The node had 8 cores, and the servers, SeaweedFS and the client 8. Two such clusters shared the disk. Each answer's hash was checked.
+
+| | 53a89d90 | 2c7e2d7d | Goal |
+| --- | --- | --- | --- |
+| A line's delay, ms: medians; the worst | 272, 278, 299; 715 | 1.6 each; 2.5 | 100 |
+| Standard output through `run`, MB/s, of 50 MB and of 500 | 6, 6, 6 | 325, 329, 331 | 200 |
+| The agent's CPU for that, ms a MB | 20 to 23 | 3.5 | |
+| `job fetch` of 500 MB from S3, s | 9.9, 8.4, 10.0 | 1.57, 1.65, 1.71 | |
+| That over a direct read, which also syncs | 9.8, 10.7, 13.5 | **1.47, 1.85, 1.82** | 1.5 |
+| The same in Python, s | 14.7, 12.3, 13.2 | 6.0, 6.0, 6.6 | |
+| The task that wrote it, s | 9.1, 8.1, 8.6 | 5.8, 5.9, 5.8 | |
+| 100 MB with no store: the task; the fetch, s | 8.6 to 11.6; 0.7 to 1.0 | 4.6; 0.27 | |
+| Standard input, MB/s | None | 45, 47, 47 | |
+
+A fetch passes through a broker and a scheduler. Where all share two cores it takes 3.6 to 4.3 times a direct read. Python's time goes to JSON and base64, at both ends.
+At full speed the agent takes a core for standard output, outside batch's limit. That falls when batch is throttled, since the writer does too.

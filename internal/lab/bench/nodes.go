@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"os"
 
 	"golang.org/x/sync/errgroup"
@@ -87,9 +88,18 @@ func (a *assignment) startNodes(ctx context.Context, s *scenario.Scenario, sink 
 	}
 	return fleet.Start(ctx, fleet.Options{
 		Scenario: s, Nodes: a.Nodes, Origin: a.origin, Brokers: a.Plan.Brokers(), CA: a.ca, Policy: policy, Sink: sink,
-		Peer: baseline.IsPeer(a.Run.Policy), Hollow: a.Hollow, BootOver: a.BootOver, SpareAfter: a.BootOver / 2,
+		Peer: baseline.IsPeer(a.Run.Policy), Hollow: a.Hollow, HollowFrom: a.ownAddress(), BootOver: a.BootOver, SpareAfter: a.BootOver / 2,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
+}
+
+// ownAddress gives each worker of a very large fleet its own loopback address. Past 14,000 connections between
+// two addresses, Linux takes thirty times as long to find a free port for the next.
+func (a *assignment) ownAddress() net.Addr {
+	if a.BootOver == 0 {
+		return nil
+	}
+	return &net.TCPAddr{IP: net.IPv4(127, 1, byte(a.Nodes[0]>>8), byte(a.Nodes[0]))} //nolint:gosec // A worker's first node is its number.
 }
 
 // record is where a worker writes its share of the history.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"time"
 
 	"sublet.example/sublet/internal/lab/bench/harm"
@@ -35,6 +36,7 @@ type Options struct {
 	TakesPods bool
 	// Hollow is how many hollow nodes copy each one that is simulated in full. Apply does not strike them.
 	Hollow     int
+	HollowFrom net.Addr      // The address from which they dial. Optional.
 	BootOver   time.Duration // The time over which the nodes boot.
 	SpareAfter time.Duration // As in agent.Options.
 }

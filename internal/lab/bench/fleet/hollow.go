@@ -78,7 +78,7 @@ func (f *Fleet) startHollow(ctx context.Context, which scenario.Node, of *node) 
 		Host: h, Policy: func([]byte) planner.Policy { return h }, Tap: h, Lock: h, Now: h.clock,
 		SpareAfter: f.opts.SpareAfter, Brokers: f.opts.Brokers, Log: f.opts.Log.With("node", which.Name),
 		Dial: func(ctx context.Context, broker string) (net.Conn, error) {
-			raw, err := new(net.Dialer).DialContext(ctx, "tcp", broker)
+			raw, err := (&net.Dialer{LocalAddr: f.opts.HollowFrom}).DialContext(ctx, "tcp", broker)
 			if err != nil {
 				return nil, err
 			}

@@ -33,16 +33,18 @@ const (
 // requests that is depends on the tasks, so a feedback loop corrects the guess.
 type overcommit struct {
 	cpuPlan
-	depth      float64 // The correction: one for tasks with a busy thread for each core that they request.
-	available  float64 // The cores that batch may use, over the last seconds.
-	threads    float64 // The threads that it takes to fill them, likewise.
-	mostOffer  float64 // The envelope's bound, likewise.
-	odometer   odometer
-	squeezed   bool      // Some admitted work is short of its third.
-	squeezedAt mono.Time // When it last was.
-	closings   float64   // How often that has begun, in about the last three minutes.
-	behind     float64   // See mostBehind.
-	damper     damper
+	depth       float64 // The correction: one for tasks with a busy thread for each core that they request.
+	available   float64 // The cores that batch may use, over the last seconds.
+	threads     float64 // The threads that it takes to fill them, likewise.
+	mostOffer   float64 // The envelope's bound, likewise.
+	odometer    odometer
+	squeezed    bool      // Some admitted work is short of its third.
+	squeezedAt  mono.Time // When it last was.
+	closedUntil mono.Time
+	closings    float64 // How often that has begun, in about the last three minutes.
+	taken       float64 // The requests that the node held when it was last open.
+	behind      float64 // See mostBehind.
+	damper      damper
 }
 
 func (p *overcommit) plan() cpuPlan { return p.cpuPlan }
@@ -56,6 +58,9 @@ func (p *overcommit) step(c *cpuState, r *reading, speed, supply float64) {
 	p.odometer.advance(c.now, min(fill(speed*c.held.cpu, running), fill(supply, running+c.sweepers)))
 
 	ease(&p.closings, 0, r.span, 180)
+	if p.offer > 0 {
+		p.taken = c.held.cpu
+	}
 	was := p.squeezed
 	p.squeezed = p.shortOfAThird(c)
 	switch {
@@ -71,14 +76,20 @@ func (p *overcommit) step(c *cpuState, r *reading, speed, supply float64) {
 	}
 }
 
-// shortOfAThird looks over 2 s, and also over less, so that the offer has closed 2 s into a surge.
+// shortOfAThird looks over 2 s, and also over less, so that the offer has closed 2 s into a surge. A container that has been
+// short for most of a minute must show a whole good second.
 func (p *overcommit) shortOfAThird(c *cpuState) bool {
-	speed := min(p.odometer.speed(1500*time.Millisecond), p.odometer.speed(2*time.Second))
-	return speed < slowSpeed && c.held.cpu > 0 || slices.ContainsFunc(c.containers, heldByPause)
-}
-
-func heldByPause(k host.Container) bool {
-	return k.Paused && k.WaitingSince != 0 && k.Phase < host.Dying
+	slow := min(p.odometer.speed(1500*time.Millisecond), p.odometer.speed(2*time.Second)) < slowSpeed && c.held.cpu > 0
+	for i := range c.containers {
+		switch k := &c.containers[i]; {
+		case k.Phase >= host.Dying || k.Denied < host.MostDenied-host.DeniedAge:
+		case k.Paused:
+			p.closedUntil = c.now.Add(2 * time.Second)
+		case slow:
+			p.closedUntil = max(p.closedUntil, c.now.Add(time.Second/2))
+		}
+	}
+	return slow || c.now < p.closedUntil
 }
 
 func (p *overcommit) eachSecond(c *cpuState, m *second, d *Decision) {
@@ -144,19 +155,21 @@ func (p *overcommit) moveOffer(c *cpuState) {
 	if want > p.offer && p.mayRise(c) || want < 0.8*p.offer-step {
 		next = want
 	}
-	p.damper.worth = p.worthARise(c)
+	p.damper.worth = p.worthARise(c, next)
 	p.offer = p.damper.pass(p.offer, next, c.held.cpu, c.estimate.capacity)
 	p.heldBack = p.offer < next
 }
 
 // worthARise returns the share of an offer that must stand empty, for a node that has turned too often to make it. A closed node
 // whose containers hold work for minutes loses little by waiting. Any other loses that share of its harvest.
-func (p *overcommit) worthARise(c *cpuState) float64 {
+func (p *overcommit) worthARise(c *cpuState, next float64) float64 {
 	const least, most = 0.05, 0.45
 	if p.offer > 0 {
 		return least
 	}
-	return max(least, most*fill(c.age.Seconds(), 180))
+	long := fill(c.age.Seconds(), 180)
+	wouldHold := 1 - long*(1-fill(p.taken, next)) // Memory, or a short queue, may leave most of the offer empty anyway.
+	return max(least, 1-wouldHold*(1-most*long*(1+wouldHold)/2))
 }
 
 // thin evicts as many containers as it takes for the rest to have their third, while the node is calm. In a surge they wait, and

@@ -37,9 +37,9 @@ func TestASqueezedNodeAdmitsNothingAndReopensSoonAfterTheSurge(t *testing.T) {
 		t.Errorf("2 s into the surge it offers %v", n.d.Offer)
 	}
 	n.spike(28, 2*time.Minute)
-	n.run(1500 * time.Millisecond)
+	n.run(2 * time.Second)
 	if n.d.Offer.CPU < 17*grant.Core || len(n.Kills) > 0 {
-		t.Errorf("1.5 s after it, it offers %v, and has killed %v", n.d.Offer, n.Kills)
+		t.Errorf("2 s after it, it offers %v, and has killed %v", n.d.Offer, n.Kills)
 	}
 }
 

@@ -54,8 +54,7 @@ func (p *overcommit) step(c *cpuState, r *reading, speed, supply float64) {
 	follow(&p.available, available, r.span, r.capacity/12)
 	follow(&p.threads, available/perThread(c.estimate), r.span, r.capacity/12)
 	follow(&p.mostOffer, c.mostOffer, r.span, r.capacity/10)
-	running := c.held.cpu - c.paused - c.unwanted
-	p.odometer.advance(c.now, min(fill(speed*c.held.cpu, running), fill(supply, running+c.sweepers)))
+	p.countSpeed(c, r, speed, supply)
 
 	ease(&p.closings, 0, r.span, 180)
 	if p.offer > 0 {
@@ -74,6 +73,17 @@ func (p *overcommit) step(c *cpuState, r *reading, speed, supply float64) {
 	case p.offer > c.mostOffer:
 		p.offer = floorTo(0.98*c.mostOffer, grain(r.capacity/32))
 	}
+}
+
+// countSpeed takes the speed that all of batch was allowed, and counts that of the containers that are trying to run.
+func (p *overcommit) countSpeed(c *cpuState, r *reading, speed, supply float64) {
+	if c.now.Sub(p.odometer.now) > longestSpan && c.held.cpu > 0 { // The keeper has held them meanwhile.
+		p.closedUntil = c.now.Add(2 * time.Second)
+	}
+	running := c.held.cpu - c.paused - c.unwanted
+	threads := running + c.sweepers
+	unhindered := max(fill(r.batch, threads), 1-r.batchPressure)
+	p.odometer.advance(c.now, min(fill(speed*c.held.cpu, running), fill(supply, threads), unhindered))
 }
 
 // shortOfAThird looks over 2 s, and also over less, so that the offer has closed 2 s into a surge. A container that has been

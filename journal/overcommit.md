@@ -33,7 +33,7 @@ a violation, since the envelope keeps it.
 | `rush` | 0.31, then 0.62-0.65 | 0.34, then 0.07-0.09 | 62%, then **75%** | 39, then 240 |
 | `hover` (an earlier build) | 0.20, then 0.44 | 0.45, then 0.10 | 91%, then 88% | 62, then 157 |
 
-## Why it is off by default
+## Why it was at first off by default
 
 With the scenarios' own memory, kills for memory rise about tenfold, nearly all in a container's first second. Slower containers hold memory for longer for
 the same work, so the bound on small pages binds before the CPU does. The node then admits a task, finds that its pages stay small, kills it, and admits the next.
@@ -68,8 +68,7 @@ so that it can go on placing what is known to be cheap, and gather room for what
   offer never rose, and a quarter of the idle CPU was never offered. It now compares batch's use with what its limit allows. In a trace of one noisy run the offer reached the node's cores in 5 s.
   What it then lost was memory's: containers paused at their lines, and all of them killed as the rush began.
 
-## Open
+## Since then
 
-- On a real kernel the count of a container's waiting starts again with each agent.
-- Patience is the pool's. A task can't ask for its own, and `explain` does not say who is waiting.
-- An offer that closes in each dip makes a reversal. Under 20 an hour needs a door that closes without a new version.
+It is the default, and [its offer was rebuilt](filling-the-idle-cores.md) as `planner/overcommit.go`. A task can have its own patience. The host keeps the count of its waiting
+beside what it was denied, so that outlives the agent. Keeping it in the watch file was the other choice, but that has a fixed size, and no place for each container.

@@ -140,15 +140,3 @@ func TestAnAgentsRestartGivesNoContainerANewPatience(t *testing.T) {
 		t.Errorf("they were held for %.0f s", r.LongestHeld)
 	}
 }
-
-func TestNothingStartsBesideContainersThatTheKeeperHasJustHeld(t *testing.T) {
-	trial := cpuTrial(true, "4m", "[[0s, 0.6], [3m, 0.6], [3m1s, 0.2]]")
-	trial.Scenario += "faults:\n  - {at: 3m, do: pause, target: agents, share: 1, for: 6s}\n"
-	r, err := trial.Run(t.Context(), Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if r.SqueezedStarts > 0 {
-		t.Errorf("%d started", r.SqueezedStarts)
-	}
-}

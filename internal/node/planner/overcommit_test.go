@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -54,5 +55,23 @@ func TestANodeFollowsAChangeOfItsPoolsTerms(t *testing.T) {
 	n.run(20 * time.Second)
 	if n.d.Offer.CPU < 28*grant.Core {
 		t.Errorf("with it again, it offers %v", n.d.Offer)
+	}
+}
+
+func TestNothingIsOfferedBesideContainersThatTheKeeperHasJustHeld(t *testing.T) {
+	n := overcommittingNode()
+	n.fill(4)
+	n.Limits.CPU = 0
+	for range 60 {
+		n.Advance()
+	}
+	n.offers = nil
+	n.run(2 * time.Second)
+	if slices.ContainsFunc(n.offers, func(o grant.Resources) bool { return o.CPU > 0 }) {
+		t.Errorf("it offered %v", n.offers)
+	}
+	n.run(3 * time.Second)
+	if n.d.Offer.CPU == 0 {
+		t.Error("it stays closed")
 	}
 }

@@ -390,3 +390,21 @@ func TestLentPodsOfTwoClustersShareBrokersAndOnePoolHasAVirtualNodeToo(t *testin
 	east.Kubectl("delete", "pod/same")
 	east.AwaitValue("pod/virtual", phase, "Succeeded")
 }
+
+// No kubelet runs the chart's hook here, so the test runs its command, with its rights.
+func TestLentPodsGoWithTheirReasonAtAnUninstallAndNothingIsLeft(t *testing.T) {
+	r, _ := newLentPool(t, 1)
+	r.Apply(lentPod("running", large, "", "") + lentPod("waiting", large, "", "") + lentPod("service", large, `labels: {sublet.example/lent: "false"},`, ""))
+	r.awaitRunning("running")
+	r.operate("", "kube", "remove", "--kubeconfig", r.KubeconfigFor(r.Token("sublet-remove"), "127.0.0.1"))
+	for _, name := range []string{"running", "waiting"} {
+		if reason := r.awaitDisrupted(name); reason != "Drained" {
+			t.Errorf("%s was deleted with the reason %s", name, reason)
+		}
+	}
+	r.Helm("uninstall", "sublet", "--no-hooks", "--wait")
+	left := r.Kubectl("get", "--all-namespaces", "-o", "name", kubetest.ChartKinds)
+	if strings.Contains(left, "sublet") || !strings.Contains(left, "pod/service") {
+		t.Errorf("only the service should be left, and nothing of Sublet's:\n%s", left)
+	}
+}

@@ -24,6 +24,10 @@ type Lending struct {
 	Scheduler      *Process
 }
 
+// ChartKinds is, for kubectl, the kinds of object that the chart makes or has made.
+const ChartKinds = "all,secrets,configmaps,serviceaccounts,pvc,pdb,leases,roles,rolebindings,clusterroles,clusterrolebindings," +
+	"priorityclasses,mutatingwebhookconfigurations,validatingadmissionpolicies,validatingadmissionpolicybindings"
+
 // Chart returns the folder of the Helm chart.
 func (c *Cluster) Chart() string { return Source(c.tb, "deploy/helm/sublet") }
 

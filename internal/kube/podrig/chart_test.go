@@ -70,8 +70,7 @@ func (r *Rig) typeIn(command string) string {
 
 // inventory names every object of the kinds that the chart makes, or has made.
 func (r *Rig) inventory() string {
-	all := r.Kubectl("get", "--all-namespaces", "-o", "name", "all,secrets,configmaps,serviceaccounts,pvc,pdb,leases,roles,rolebindings,clusterroles,clusterrolebindings,"+
-		"priorityclasses,mutatingwebhookconfigurations,validatingadmissionpolicies,validatingadmissionpolicybindings")
+	all := r.Kubectl("get", "--all-namespaces", "-o", "name", kubetest.ChartKinds)
 	return strings.NewReplacer("configmap/kube-root-ca.crt\n", "", "serviceaccount/default\n", "").Replace(all) // Each namespace has these.
 }
 

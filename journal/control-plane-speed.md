@@ -1,0 +1,50 @@
+# Towards 75,000 starts a second
+
+All nodes are simulated, and most are [hollow](hollow-nodes.md).
+
+## The roofline
+
+`churn` itself can't show 75,000: its 457,000 idle cores finish 60,000 of its tasks a second if none is wasted. `churn-fast` has tasks half as long.
+
+[The brokers' least cost](cost.md#the-roofline) at that rate is 2.3 cores. Three things are serial, and each has 13 µs for a task: the scheduler's lock, the queue's commit, and the ledger's applier.
+With only the window widened, 40,700 a second took 22 cores: 220 µs for each in the brokers, 120 in the scheduler and 200 in the nodes. The lock took 16 to 20 µs, and the ledger's applier 5.5.
+
+## What changed
+
+Shares and times are from CPU profiles on a busy machine, before each change. The changes were not timed one by one on a quiet machine.
+
+| Change | What it removes | What it costs |
+| --- | --- | --- |
+| [An adaptive window](adaptive-window.md) | The cap of 25,000 | The tail under overload |
+| A node gets up to 8 tasks in a row, once placement has been behind for 2 s | Most of two of a container's three messages, whose system calls were a fifth of a broker's CPU | Work is spread less evenly meanwhile |
+| More room between collections, after 8 s of much garbage | Marking fell from 18% of a broker's CPU to 7% | Up to 5 times the live heap while it lasts |
+| Generated codecs (vtprotobuf) for the hot messages | Reflection was 14%. A snapshot of 3 million records is written in 0.6 s, not 1.4 | 33,000 generated lines, which don't check UTF-8 |
+| Sockets are polled by edge | A system call for each message: 2% | |
+| A job's new tasks keep their specs in memory | A read of the database and a second turn at the lock: 4 µs | 16 MiB |
+| A spec is checked once, and an image's name once for a submission | 2 µs under the lock, and 4 in `Submit` | |
+| A job's tasks share its environment | 0.7 µs under the lock | |
+| Tasks are found in pages of 16 | Most of 2 µs of map look-ups under the lock | |
+| Past 256 in a change, a start's row waits 10 s, or for a reader | One of a short task's three rows | After a takeover those tasks show a later start time, or none |
+| Rows are applied in order of key | **Little**: the memtable took 3.3 µs a task before and after | |
+| The texts of kills are kept as a pattern and digits | Most of 35 MiB in each member after a surge | |
+| Collection is put off while a snapshot is read | 4.5 s to 2.3 for 3 million records, with that headroom set by hand | A higher peak at start |
+
+On four cores with nothing else on them, an eighth of the fleet then started 14,000 a second, at 270 µs each for brokers, scheduler and nodes together. The lock still took 17 µs there, which led to the paged table
+and the shared environment.
+
+| Not built | Why |
+| --- | --- |
+| Shards of placement | Teams' shares, quotas and jobs span nodes. The lock is still the likeliest limit, so this is the next step |
+| Overlapped commits of the queue | Raft can drop one entry and take the next, and a replica of 0.3.0 takes that gap for damage |
+| Templates that last for a stream, and arrays stored as ranges | Each needs a new format, and hashing specs is 1 µs |
+| A history sized by time | Nothing is lost with 3 s of it: a retry carries a new cursor, and output is found without the record. An operator sees less far back |
+| Huge pages for the servers' heaps | About a tenth less CPU in `BenchmarkRestart`, once. Go has no call for it |
+
+## 250,000 nodes: the question for many machines
+
+Two runs on one machine never linked the fleet. The first booted all at once. The second probably met Linux's search for a free port, which takes 835 µs past 14,000 connections between two addresses,
+against 32 below; each worker now has its own address. But a calm 20,000 hollow nodes take 4 to 5 cores with their brokers, two fifths of it in system calls, so one machine carries about 100,000.
+And both ends of 250,000 handshakes are 390 core-seconds, which is 12 s of the whole machine. Session tickets would need a key that all brokers share before they reach the ledger.
+
+So only many machines can say: **does one scheduler keep 250,000 nodes full through the surge, and are they all linked again within 10 s of a restart?** The ledger's serial part of that restart, for
+3 million containers, is 2.3 s to read, up to 4 s for each million to replay, and 2.5 to 3.6 s to link. With overcommit the pool holds about 4.6 million, so 10 s is doubtful. That many also passed the queue's bound, which now leaves running tasks out.

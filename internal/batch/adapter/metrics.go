@@ -36,7 +36,7 @@ func (a *Adapter) Collect(out chan<- prometheus.Metric) {
 	})
 	out <- prometheus.MustNewConstMetric(activeDesc, prometheus.GaugeValue, active)
 	out <- prometheus.MustNewConstMetric(backlogDesc, prometheus.GaugeValue, backlog)
-	for i, state := range [len(stages)]string{"unprepared", "queued", "starting", "running", "ended"} {
+	for i, state := range [len(stages)]string{"unprepared", "queued", "offered", "starting", "running", "ended"} {
 		out <- prometheus.MustNewConstMetric(podsDesc, prometheus.GaugeValue, stages[i], state)
 	}
 	for name, n := range map[string]uint64{"started": total.started, "refused": total.refused, "ended": total.ended, "disrupted": total.disrupted} {

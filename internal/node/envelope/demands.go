@@ -29,7 +29,7 @@ const slightExcess = 1.5
 // forBounds restores the tolerance. That is for the next race, so to restore it during one would only add to its cost.
 // Nor is it known at a first reading, which can't tell whether the services sleep.
 func (p *plan) forBounds(all []reclaim.Demand) []reclaim.Demand {
-	catchingUp := p.breaker.debt > 0 || p.now.Sub(p.killedAt) < RoundEvery && p.hurts(1)
+	catchingUp := p.breaker.debt > 0 || (p.breaker.spell.open(p.now) || p.now.Sub(p.killedAt) < RoundEvery) && p.hurts(1)
 	if !p.Holding && (p.Load.Span == 0 || p.Racing || p.last.Hurry || catchingUp) {
 		return all
 	}

@@ -107,7 +107,11 @@ func (t *Tolerance) CostOf(b Batch) float64 {
 	if b.overlap == 0 {
 		return b.alone
 	}
-	return b.alone + b.small*(contention(b.small*b.small/b.overlap, t.Cores)-1)
+	contending := b.small * b.small / b.overlap // On average over their time.
+	if b.Count > t.Cores {                      // The quick ones then take turns, and so stay for longer.
+		contending = max(contending, 0.75*min(t.Cores, contendedAt))
+	}
+	return b.alone + b.small*(contention(contending, t.Cores)-1)
 }
 
 // LongestOf returns about what the dearest victim of a batch costs, beside the others.

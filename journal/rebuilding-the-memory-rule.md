@@ -20,8 +20,8 @@ unrequested memory. The fair mix needs about 29 GiB of that on a node (arithmeti
 | Growth to 0.75 or 0.85 of the bounds, with 0.7 of the free memory and 0.95 of the window | One margin of 0.92 |
 | The first kill came after a quarter of the free memory had gone | After an eighth: two wake-ups, each at a sixteenth |
 | A container frees on one core | A process does. Up to three are counted |
-| A jump in the load killed all that a race could need, whatever memory did | Not while memory is seen to grow gradually, nor if the race fits the time left |
-| Kills restored the bound whenever services had grown | Only on a node that has seen memory jump. **This is a weakening**, and the manual states it |
+| A jump in the load killed all that a race could need, whatever memory did | Only if the race would not fit the time left, and never under a stated surge |
+| Kills restored the bound whenever services had grown | Kept, but only for the containers that would be too slow |
 
 Two bounds had to be added, each for a seed that failed. All victims together must be gone in 1.5 s (6400070: thirteen contended for 2.1 s behind a held start).
 And teardown alone may take only 0.85 of the budget (9900414: a full one could no longer be cleared after a jump).
@@ -77,6 +77,8 @@ The surge benchmark, one run each on 8 cores of a busy machine, as 0.3.0 and the
 
 ## Wrong guesses
 
+- A node whose services had only ever grown gradually was at first spared both of those precautions (2263221b). Drawn surges never showed the cost, but two written for it restored in 2.7 and 2.1 s
+  (`TestASurgeAfterGradualGrowthIsRestoredInTime`). The figures above, also the kernel's, are from before that was undone.
 - Kills for steady growth were put off "until the next reading", but were weighed again only at the next kill (rush 9).
 - Batches that hurt nobody looked free. Before many deadlines they were too small (12200887).
 - The keeper took its idle cores to be spare, and slowed victims that the agent had hurried (1100352).

@@ -23,8 +23,8 @@ func (p *plan) demands() []reclaim.Demand {
 	return p.forLease(all)
 }
 
-// slightExcess is the share of the budget up to which batch gets a moment to come back within it.
-const slightExcess = 1.5
+// slightExcess is the share of the budget up to which batch gets a moment to come back within it. The budget leaves that much of Restore.
+const slightExcess = 1.1
 
 // forBounds restores the tolerance. That is for the next race, so to restore it during one would only add to its cost.
 // Nor is it known at a first reading, which can't tell whether the services sleep.
@@ -33,7 +33,7 @@ func (p *plan) forBounds(all []reclaim.Demand) []reclaim.Demand {
 	if !p.Holding && (p.Load.Span == 0 || p.Racing || p.last.Hurry || catchingUp) {
 		return all
 	}
-	more := p.Excesses(all, p.headStart())
+	more := p.Excesses(all, p.Idle)
 	if len(more) == len(all) || p.withinAt == 0 {
 		p.withinAt = p.now
 	}

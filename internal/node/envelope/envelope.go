@@ -42,7 +42,6 @@ type Envelope struct {
 	sharing     grant.Sharing // Likewise.
 	clearIdle   float64       // The most cores that have been idle since a deadline came in sight.
 	atRisk      float64       // The core-seconds that the services would lose in the worst surge.
-	usedWhenFit grant.Bytes   // What they held when batch was last within its room.
 	withinAt    mono.Time     // When batch was last within their tolerance.
 	killedAt    mono.Time     // When a victim was last dying.
 	lookedAt    mono.Time
@@ -83,9 +82,6 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 		e.breaker.debt += max(0, cost-e.Cost)
 	}
 	e.atRisk = e.room.race.Lost(e.room.present(containers), &e.Tolerance, e.Idle)
-	if e.atRisk <= growUpTo*e.Budget || e.surges.wary(s.At) {
-		e.usedWhenFit = e.Used
-	}
 	e.Starts = e.starts()
 	e.Offer = grant.Resources{CPU: e.mostCPUOffer(s.At), Memory: max(0, e.Idle-max(e.Reserve, e.Grown(lookAhead)))}
 }

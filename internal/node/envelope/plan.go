@@ -209,15 +209,15 @@ func (p *plan) forestall(taken []reclaim.Victim, idle float64, latest time.Durat
 			taken = all
 		}
 	}
-	if p.surges.gradual(p.now) || !p.surges.wary(p.now) && p.Load.Steady > young {
+	if p.trusting(p.now) { // Then kills can follow any growth.
 		return taken
 	}
-	if latest <= host.Step {
-		if all := with(p.ForAnySurge()); hurting || p.harm(batchOf(all), 0, idle) > 0 {
-			return all
-		}
+	harmless := max(idle/8, idle-2*p.Load.Spare) * host.Step.Seconds()
+	bearable := harmless
+	if latest > host.Step {
+		bearable = max(harmless, idle*(latest-host.Step).Seconds()+p.Queue(idle))
 	}
-	if _, exceeded := p.ForSurge(idle*(latest-host.Step).Seconds()+p.Queue(idle), p.Idle); exceeded {
+	if _, exceeded := p.ForSurge(bearable, p.Idle); exceeded {
 		b.until, b.shut = max(b.until, b.spell.last.Add(calm)), true
 		return with(p.ForAnySurge())
 	}

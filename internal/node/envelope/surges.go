@@ -19,10 +19,9 @@ const (
 
 // surges follows how fast the services take memory.
 type surges struct {
-	used      grant.Bytes
-	excess    float64 // The bytes by which they are ahead of gradual growth.
-	growingAt mono.Time
-	worseAt   mono.Time
+	used    grant.Bytes
+	excess  float64 // The bytes by which they are ahead of gradual growth.
+	worseAt mono.Time
 }
 
 func (w *surges) step(now mono.Time, gap time.Duration, b *Bounds, stated grant.Surge) {
@@ -35,26 +34,14 @@ func (w *surges) step(now mono.Time, gap time.Duration, b *Bounds, stated grant.
 	if w.excess > burst*b.Cores || busier {
 		w.worseAt, w.excess = now, 0
 	}
-	if b.Growth > gradualGrowth*b.Cores/10 {
-		w.growingAt = now
-	}
 }
 
 // wary reports whether the services' have lately surged harder than that.
 func (w *surges) wary(now mono.Time) bool { return w.worseAt != 0 && now.Sub(w.worseAt) < waryFor }
 
-// gradual reports whether a surge is under way, at a pace that kills can follow.
-func (w *surges) gradual(now mono.Time) bool {
-	return !w.wary(now) && w.growingAt != 0 && now.Sub(w.growingAt) < RoundEvery
-}
-
-// headStart returns the idle memory from which the worst surge is taken to begin, to judge the containers that are already there.
-// They grew while the services held less. Where those have only ever grown gradually, that is no reason to kill.
-func (e *Envelope) headStart() grant.Bytes {
-	if e.Holding {
-		return e.Idle
-	}
-	return e.Idle + max(0, e.Used-e.usedWhenFit)
+// trusting reports whether the pool states its worst surge, and the node has lately seen none worse.
+func (e *Envelope) trusting(now mono.Time) bool {
+	return e.sharing.Surge != (grant.Surge{}) && !e.surges.wary(now)
 }
 
 // While the services sleep, batch may hold more than they could catch up from in time at their busiest. They would still
@@ -69,7 +56,7 @@ const asleepUnder, drowsyUnder = 1.0 / 16, 1.0 / 8
 // start unannounced, or is about to, is not known to sleep.
 func (e *Envelope) worstSurge(s *host.Sample, asleep float64) reclaim.Surge {
 	worst, held := reclaim.AnySurge, false
-	if stated := e.sharing.Surge; stated != (grant.Surge{}) && !e.surges.wary(s.At) {
+	if stated := e.sharing.Surge; e.trusting(s.At) {
 		worst = reclaim.Surge{Load: min(worst.Load, float64(stated.CPUPercent)/100), Growth: float64(stated.Growth)}
 	}
 	for i := range s.Services {

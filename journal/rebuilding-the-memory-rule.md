@@ -79,6 +79,7 @@ The surge benchmark, one run each on 8 cores of a busy machine, as 0.3.0 and the
 
 - A node whose services had only ever grown gradually was at first spared both of those precautions (2263221b). Drawn surges never showed the cost, but two written for it restored in 2.7 and 2.1 s
   (`TestASurgeAfterGradualGrowthIsRestoredInTime`). The figures above, also the kernel's, are from before that was undone.
+  It costs `rush` one or two points: seeds 5 to 7 then reach 0.70 to 0.72 of the ceiling, and kill 15 to 16%.
 - Kills for steady growth were put off "until the next reading", but were weighed again only at the next kill (rush 9).
 - Batches that hurt nobody looked free. Before many deadlines they were too small (12200887).
 - The keeper took its idle cores to be spare, and slowed victims that the agent had hurried (1100352).

@@ -64,7 +64,7 @@ func (a *assignment) submitAsTeams(ctx context.Context, s *scenario.Scenario, ba
 				}
 				first, err := call(ctx, batch, who, tasks)
 				if ctx.Err() != nil {
-					return nil //nolint:nilerr // The run is over, or another call has failed.
+					return nil // The run is over, or another call has failed.
 				}
 				for i := 0; i < len(tasks) && err == nil; i++ {
 					tasks[i].Number = uint64(first) - 1 + uint64(i)

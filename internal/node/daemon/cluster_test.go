@@ -29,10 +29,10 @@ import (
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/envelope"
-	"sublet.example/sublet/internal/node/reclaim"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/planner"
+	"sublet.example/sublet/internal/node/reclaim"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 )

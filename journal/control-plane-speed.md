@@ -9,6 +9,24 @@ All nodes are simulated, and most are [hollow](hollow-nodes.md).
 [The brokers' least cost](cost.md#the-roofline) at that rate is 2.3 cores. Three things are serial, and each has 13 µs for a task: the scheduler's lock, the queue's commit, and the ledger's applier.
 With only the window widened, 40,700 a second took 22 cores: 220 µs for each in the brokers, 120 in the scheduler and 200 in the nodes. The lock took 16 to 20 µs, and the ledger's applier 5.5.
 
+## The result: a miss
+
+One run each, on a quiet 32-core AMD EPYC virtual machine. `churn-fast` ran for 42 s, of which the last 12 count, with `--hollow 24 --teams 40 --tail 3s`. Every promise held.
+d067404e has the speed of 0.3.0's control plane and this bench. The two also differ in the lending rule and in Raft's log.
+
+| | Finished a second | `place` p50, p99 (ms) | Brokers | Goal |
+| --- | --- | --- | --- | --- |
+| d067404e | 21,300 | 19.8, 48 | 5.3 cores, 1,252 MiB | |
+| abff0357 | **37,900** | 21.5, 51 | 6.0 cores, 2,392 MiB | 75,000, within 100 ms |
+| The same, with 20 ms between zones | **45,700** | 93, **172** | 7.1 cores, 2,488 MiB | 60,000 |
+
+Zones were faster than none, so the second row's limit is not CPU. It was not traced. Either the window does not grow there, or nodes close: 6% of starts were refused as `overloaded`, and each refusal rests its node for 1 s.
+**The lock still takes about 20 µs a task**, so the paged table and the shared environment gained nothing that shows here. That would cap the rate near 50,000.
+An earlier set of runs, while the host took about half of the CPUs, finished 12,000 to 21,000 a second.
+
+`rush`, cut to 62 s with its surge at 50, with `--hollow 24`: `shrink_seen`, `kill_seen` and `place` p99 were **315**, 25 and **18.2** ms, against goals of 200, 40 and 15. Brokers took 1.5 cores in the calm, **1.95**
+with the surge, and 1,285 MiB. That short run broke the guards on `slo_miss`, on the slowdown when calm, and on the largest tasks.
+
 ## What changed
 
 Shares and times are from CPU profiles on a busy machine, before each change. The changes were not timed one by one on a quiet machine.

@@ -22,7 +22,7 @@ the speed of containers. When the model kills one, each copy kills its youngest,
 and then records the steps that it slept through. So the judge is unchanged, and checks every grant, lease and container of every node.
 
 **Where it differs.** Copies act together, so the brokers' load is lumpier, and a percentile rests on fewer independent nodes. A killed container is gone at once, where a full node takes time to free it.
-A copy pauses no container, and refuses starts as `overloaded` by its model's room for pages, about 1% of them. It does not check the broker's certificate chain, which costs the broker the same either way. Its harvest means nothing.
+A copy pauses no container, and refuses starts as `overloaded` by its model's room for pages, 1 to 6% of them. It does not check the broker's certificate chain, which costs the broker the same either way. Its harvest means nothing.
 
 At 2,000 nodes and 6,500 starts a second, with 24 copies of each model, the nodes took 0.7 cores. What is left is the link.
 

@@ -51,6 +51,9 @@ func (c *jobSubmitCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.checkSchedulers(ctx, remote); err != nil {
+		return err
+	}
 	// An interrupt must not leave behind a job whose id nobody knows.
 	reply, err := queueclient.Add(context.WithoutCancel(ctx), remote, queueclient.API.SubmitJob, request)
 	switch {

@@ -98,6 +98,26 @@ func (c *specFlags) spec() (*container.Spec, error) {
 	return spec, apipb.CheckSpec(spec)
 }
 
+// checkSchedulers fails if a flag is set that one of the schedulers would drop, as 0.3.0 does with the fields that it lacks.
+func (c *specFlags) checkSchedulers(ctx context.Context, remote *queueclient.Remote) error {
+	var flag string
+	switch {
+	case len(c.NodeSelector) > 0:
+		flag = "--node-selector"
+	case c.SpreadZones:
+		flag = "--spread-zones"
+	case c.Patience != 0:
+		flag = "--patience"
+	default:
+		return nil
+	}
+	err := checkStreaming(ctx, &remote.Inputs) // That call came in the same release.
+	if errors.Is(err, errOldScheduler) {
+		return fmt.Errorf("%s: a scheduler is of 0.3.0, and would ignore it; nothing was submitted", flag)
+	}
+	return err
+}
+
 func (c *runCmd) Run(ctx context.Context) error {
 	saveAs, err := savedAs(c.Output)
 	if err != nil {
@@ -112,6 +132,9 @@ func (c *runCmd) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	remote := c.remote(credentials)
+	if err := c.checkSchedulers(ctx, remote); err != nil {
+		return exitError{Code: exitNotRun, Err: err}
+	}
 	if stream != nil {
 		defer stream.Close()
 		if err := checkStreaming(context.WithoutCancel(ctx), &remote.Inputs); err != nil {

@@ -54,6 +54,39 @@ func (f *fakeScheduler) WriteInput(context.Context, *v1.WriteInputRequest) (*v1.
 	return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("id"))
 }
 
+func (f *fakeScheduler) serve(credentials *pki.Credentials) *httptest.Server {
+	handler := http.NewServeMux()
+	handler.Handle(schedulerv1connect.NewQueueServiceHandler(f))
+	handler.Handle(subletv1connect.NewInputServiceHandler(f))
+	server := httptest.NewUnstartedServer(handler)
+	server.Listener = tls.NewListener(server.Listener, credentials.ServerTLS())
+	server.Start()
+	return server
+}
+
+func TestAFlagThatAnOldSchedulerWouldDropIsRefusedByName(t *testing.T) {
+	ca := pkitest.New(t)
+	call := func(fake *fakeScheduler, words string) error {
+		server := fake.serve(ca.Credentials(pki.Scheduler, "s", "default"))
+		defer server.Close()
+		return execute(t.Context(), append(strings.Fields(words), "--certs", ca.Folder(pki.Submitter, "team"), "--scheduler", server.Listener.Addr().String(), "--", "work"))
+	}
+	for _, flag := range []string{"--node-selector disk=ssd", "--spread-zones", "--patience 1h"} {
+		for _, command := range []string{"run -n ", "job submit "} {
+			old := &fakeScheduler{oldFrom: 1}
+			if err := call(old, command+flag); err == nil || !strings.Contains(err.Error(), strings.Fields(flag)[0]+":") || old.submitted.Load() > 0 {
+				t.Errorf("%s%s: %v", command, flag, err)
+			}
+		}
+		if err := call(&fakeScheduler{oldFrom: 9}, "run -n "+flag); err != nil {
+			t.Errorf("%s, with a new scheduler: %v", flag, err)
+		}
+	}
+	if err := call(&fakeScheduler{oldFrom: 1}, "run -n"); err != nil {
+		t.Errorf("with no such flag: %v", err)
+	}
+}
+
 func TestRunWithAStreamFailsIfAnOldSchedulerMayHaveRunItsTask(t *testing.T) {
 	ca := pkitest.New(t)
 	open, writer, err := os.Pipe()
@@ -63,12 +96,8 @@ func TestRunWithAStreamFailsIfAnOldSchedulerMayHaveRunItsTask(t *testing.T) {
 	defer open.Close()
 	defer writer.Close()
 	for oldFrom, want := range map[int32]string{1: "125, 0 submitted", 2: "125, 1 submitted", 3: "0, 1 submitted"} {
-		fake, handler := &fakeScheduler{oldFrom: oldFrom}, http.NewServeMux()
-		handler.Handle(schedulerv1connect.NewQueueServiceHandler(fake))
-		handler.Handle(subletv1connect.NewInputServiceHandler(fake))
-		server := httptest.NewUnstartedServer(handler)
-		server.Listener = tls.NewListener(server.Listener, ca.Credentials(pki.Scheduler, "s", "default").ServerTLS())
-		server.Start()
+		fake := &fakeScheduler{oldFrom: oldFrom}
+		server := fake.serve(ca.Credentials(pki.Scheduler, "s", "default"))
 		err := execute(t.Context(), []string{
 			"run", "--certs", ca.Folder(pki.Submitter, "team"), "--scheduler", server.Listener.Addr().String(), "--stdin", fmt.Sprint("/dev/fd/", open.Fd()), "--", "wc",
 		})

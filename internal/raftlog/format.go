@@ -14,3 +14,17 @@ func (l *Log) AllRead(format uint32) bool {
 func (l *Log) Cold() bool {
 	return l.gate.cold(l.applier.applied.Load(), func() []Seat { return l.Standing().Seats })
 }
+
+// OlderVoter returns a voter that was of 0.3.0 when it last answered this process, or "".
+func (l *Log) OlderVoter() string { return l.links.older(l.Standing().Voters()) }
+
+func (s *links) older(peers []Peer) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range peers {
+		if k := s.to[p.Name]; k != nil && k.answer.Name != "" && k.answer.Process == 0 {
+			return p.Name
+		}
+	}
+	return ""
+}

@@ -33,6 +33,9 @@ type CheckedJob struct {
 	size    grant.Bytes // Of spec and parts.
 }
 
+// Spec returns what the job's tasks share.
+func (j *CheckedJob) Spec() *container.Spec { return j.spec }
+
 func tasksIn(m *pb.SubmitJobRequest) int {
 	lines := strings.Count(strings.TrimSuffix(m.GetLines(), "\n"), "\n") + oneIf(m.GetLines() != "")
 	return int(m.GetArray()) + len(m.GetTasks()) + lines

@@ -28,6 +28,9 @@ func (s *Scheduler) SubmitJob(ctx context.Context, who pki.Identity, m *pb.Submi
 	if err != nil {
 		return nil, err
 	}
+	if err := checkReplicasHeed(j.Spec(), s.log.Load().OlderVoter); err != nil {
+		return nil, err
+	}
 	row, err := j.Row(OwnerOf(who))
 	if err != nil {
 		return nil, err

@@ -78,11 +78,11 @@ func TestAFlagThatAnOldSchedulerWouldDropIsRefusedByName(t *testing.T) {
 				t.Errorf("%s%s: %v", command, flag, err)
 			}
 		}
-		if err := call(&fakeScheduler{oldFrom: 9}, "run -n "+flag); err != nil {
+		if err := call(&fakeScheduler{oldFrom: 9}, "run -n "+flag); exitCode(err) != exitOK {
 			t.Errorf("%s, with a new scheduler: %v", flag, err)
 		}
 	}
-	if err := call(&fakeScheduler{oldFrom: 1}, "run -n"); err != nil {
+	if err := call(&fakeScheduler{oldFrom: 1}, "run -n"); exitCode(err) != exitOK {
 		t.Errorf("with no such flag: %v", err)
 	}
 }

@@ -26,7 +26,7 @@ var (
 	leastRate = flag.Float64("least-rate", 0, "the pods a second that are that Job's goal")
 )
 
-// In each minute, the services of half of the nodes surge as checkout's do in scenarios/brindle.yaml.
+// In each minute, the services of half of the nodes surge as checkout's do in scenarios/brindle.yaml, but to all of their memory.
 const (
 	firstSurge = 20 * time.Second
 	surgeEvery = time.Minute
@@ -38,7 +38,7 @@ func surgingFleet(nodes int) string {
 	for at := firstSurge; at < 10*time.Minute; at += surgeEvery {
 		over := at + 10*time.Second
 		cpu += fmt.Sprintf(", [%v, 0.46], [%v, 0.88], [%v, 0.88], [%v, 0.46]", at, at+time.Second, over, over+5*time.Second)
-		memory += fmt.Sprintf(", [%v, 0.5], [%v, 0.88], [%v, 0.88], [%v, 0.5]", at, at+3*time.Second, over, over+5*time.Second)
+		memory += fmt.Sprintf(", [%v, 0.5], [%v, 1], [%v, 1], [%v, 0.5]", at, at+3*time.Second, over, over+5*time.Second)
 	}
 	const group = `
   - {name: %s, nodes: %d, cpu: 32, memory: 128Gi, services: [{name: %[1]s, replicas: 3, cpu_request: 10.5, memory_request: 38Gi,
@@ -48,7 +48,7 @@ func surgingFleet(nodes int) string {
 }
 
 func TestAJobCompletesAcrossASurgeAFailoverAndACrashOfTheAdapter(t *testing.T) {
-	const podsPerNode, runFor = 10, 5 * time.Second // Ten pods of 5Gi fit a node, and five do in a surge.
+	const podsPerNode, runFor = 10, 5 * time.Second // At most ten pods of 5Gi fit a node, and two do in a surge.
 	completions, parallelism := *jobSize, *jobSize/5
 	// Kubernetes may not make pods fast enough to fill a larger fleet, and a surge kills nothing on a half-empty one.
 	nodes := min(max(2, parallelism/podsPerNode), 100)
@@ -69,7 +69,7 @@ func TestAJobCompletesAcrossASurgeAFailoverAndACrashOfTheAdapter(t *testing.T) {
 	time.Sleep(time.Until(start))
 
 	r.Apply(exampleJob(t, "completions: 4", fmt.Sprint("completions: ", completions), "parallelism: 4", fmt.Sprint("parallelism: ", parallelism),
-		"cpu: 100m, memory: 64Mi", "cpu: 1, memory: 5Gi", "          resources:", fmt.Sprintf("          args: [--run-ms=%d]\n          resources:", runFor.Milliseconds())))
+		"cpu: 100m, memory: 64Mi", "cpu: 1, memory: 5Gi", "          resources:", fmt.Sprintf("          args: [--run-ms=%d, --huge=1]\n          resources:", runFor.Milliseconds())))
 	after := func(succeeded int, what string) {
 		kubetest.AwaitWithin(t, 5*kubetest.Patience, fmt.Sprint(succeeded, " pods to succeed"), func() bool { return pods.count(corev1.PodSucceeded) >= succeeded })
 		t.Logf("%5.1f s: %d succeeded, %d failed, %d running, %d pending: %s", time.Since(start).Seconds(), pods.count(corev1.PodSucceeded),

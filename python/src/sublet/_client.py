@@ -152,7 +152,7 @@ class Client:
             raise InvalidArgument("after: must be jobs or their ids, and is text")
         argv = _spec.words("command", command)
         key = key or secrets.token_hex(16)
-        request = {
+        request: JSON = {
             "key": key,
             "name": name,
             **(_spec.task_list(listed) if listed else {"array": array or 1}),
@@ -182,6 +182,8 @@ class Client:
                 "checkpoint": checkpoint,
             },
         }
+        # An older scheduler refuses a field that it does not know, even if that is null.
+        request["spec"] = {field: value for field, value in request["spec"].items() if value is not None}
         try:
             return self._job("SubmitJob", request, adds=True)
         except Unavailable as error:

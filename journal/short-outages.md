@@ -16,10 +16,11 @@ had to kill everything before the fade began, and the renewal came a moment late
 | | Killed by three restarts | By three cuts |
 | --- | --- | --- |
 | Before | 23,561 | 1,612 |
-| A new link gets no version until the scheduler is heard; dials within 1 s for the length of a lease; the best member stands at once | 5,741 | 668 |
+| A new link gets no version until the scheduler is heard; dials within 1 s for the length of a lease | 5,741 | 668 |
+| And Raft's new log, with the best member standing at once | 650 | 139 |
 
-The second row also has a new memory rule. The first change alone took a replay of six nodes from all killed to under a quarter. In the three restarts the first node was welcomed after 1.0, 2.0 and 3.75 s,
-and the first of those killed nothing. **So the goal is met only where the servers are back within the budget.** The time grew with each restart, perhaps with the log to be replayed.
+The second row also has a new memory rule. The first change alone took a replay of six nodes from all killed to under a quarter. In the last row, renewals resumed after 1.5, 3.2 and 3.0 s,
+and the first restart killed nothing. **So the goal is met only where that takes under 1.7 s.** Brokers are ready 0.3 s after they listen; the rest is the start of the processes, the agents' dials, and 0.8 s until the scheduler is heard.
 
 ## Not taken
 

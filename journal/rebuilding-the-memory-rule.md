@@ -65,6 +65,8 @@ Of `rush`'s kills, about 7 points are the surge's real need, and 4 are tasks tha
 while the last loads stand still. In `large-tasks` and `memory-bound` a twentieth to a tenth of the tasks fit no node, and each shows that only by one or two kills. A task of 48 GiB fits only an empty node,
 so `large-tasks` breaks the guard on the largest tasks unless its pool states a surge.
 
+Admission also costs short, large tasks. In `TestAJobCompletes` a node now admits about 4 pods of 5 GiB and five seconds, where it took 10.
+
 On a kernel, three nodes of 8 cores killed none of 67 starts, against 4 of 49 before. The host took too much for those runs to count.
 The surge benchmark, one run each on 8 cores of a busy machine, as 0.3.0 and then this rule:
 

@@ -11,6 +11,7 @@ import (
 )
 
 // packedNode is nodes whose one service has requested everything, and tasks whose memory stays in small pages.
+// A task takes 25 s, so that one is in the middle of its work at 55 s. With 20 s it has just exited, and there is nothing to kill.
 func packedNode(cpu, memory, faults string) Trial {
 	return Trial{MayStandEmpty: true, Scenario: fmt.Sprintf(`name: packed
 seed: 1

@@ -8,13 +8,16 @@ import (
 )
 
 // onKinderMachine counts no threads, makes sweeps cheap, and does not overcommit. The seeds and scenarios that found bugs found them there.
-func (t Trial) onKinderMachine() Trial {
+func (t Trial) onKinderMachine() Trial { return t.withKinderKernel().WithoutOvercommit() }
+
+// withKinderKernel is that machine on the terms that the trial has.
+func (t Trial) withKinderKernel() Trial {
 	before, after, found := strings.Cut(t.Scenario, "\nbatch:\n")
 	if !found {
 		panic("the trial has no batch of the usual form")
 	}
 	t.Scenario = before + "\nbatch:\n  threads_per_core: 0\n  sweep_cost: 0.6\n" + after
-	return t.WithoutOvercommit()
+	return t
 }
 
 // runOnBothMachines runs a trial as it is, and on the kinder machine.

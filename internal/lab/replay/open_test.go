@@ -2,6 +2,7 @@ package replay
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"sublet.example/sublet/internal/base/knownbug"
@@ -37,7 +38,13 @@ func TestAServiceThatLeavesUnderThreePercentIdleCatchesUpInTime(t *testing.T) {
 	if err := surge("0.97"); err != nil {
 		t.Errorf("within the envelope's assumption: %v", err)
 	}
-	knownbug.MayShow(t, "late-catch-up-when-full", "^restore on ", surge("0.995"))
+	if err := surge("0.995"); err != nil {
+		t.Errorf("beside the usual tasks: %v", err)
+	}
+	small := afterGradualGrowth("[[0s, 0.4], [80s, 0.4], [80.001s, 1]]", "[[0s, 0.2], [80s, 0.2], [80.001s, 1]]")
+	small.Scenario = strings.NewReplacer("max: 0.97", "max: 0.99", "work: 3ms", "work: 1ms").Replace(small.Scenario)
+	_, err := small.Run(t.Context(), Options{})
+	knownbug.Shows(t, "late-catch-up-when-full", "^restore on ", err)
 }
 
 func TestAServiceThatTakesMemoryFasterThanAssumedCatchesUpInTime(t *testing.T) {

@@ -75,8 +75,9 @@ func TestALoadJustUnderTwoThirdsLeavesEachContainerAThird(t *testing.T) {
 
 func TestNoPromiseBreaksInAPoolThatOvercommits(t *testing.T) {
 	for _, seed := range []uint64{8, 9, 28, 34, 120} { // Each once started work on cores that were not idle.
-		for _, trial := range []Trial{DrawSurge(seed), DrawSurge(seed).Hostile()} {
-			if err := trial.runOnBothMachines(t); err != nil {
+		plain := DrawSurge(seed)
+		for _, trial := range []Trial{plain, plain.Hostile(), plain.withKinderKernel(), plain.withKinderKernel().Hostile()} {
+			if _, err := trial.Run(t.Context(), Options{}); err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
 		}

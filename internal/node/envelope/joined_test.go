@@ -7,6 +7,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/headroom"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
 )
 
 func TestServicesThatWakeAreNotTakenToBeAsQuietAsInTheirSleep(t *testing.T) {
@@ -91,15 +92,18 @@ func TestBatchStopsBeforeACostlyRaceIfNoiseCouldHideABadStep(t *testing.T) {
 }
 
 func TestAShelteredContainerGoesEarlyIfItsDeadlineAndARaceWouldNotFitOneSpell(t *testing.T) {
-	for others, stays := range map[int]bool{4: true, 28: false} {
+	for others, stays := range map[int]bool{4: true, 24: false} {
 		m := newMachine(size(32, 256), size(32, 244))
 		m.add(size(1, 3), 3*grant.GiB, 0)
 		for range others {
 			m.add(size(1, 4), 4*grant.GiB, 3970*grant.MiB)
 		}
 		k := &m.containers[0]
-		if m.run(3) > 0 {
+		if m.run(3) > 0 || !stays && m.Exposed(k) {
 			t.Fatalf("before its deadline: %+v", m.Tolerance)
+		}
+		if fits := m.atRisk+reclaim.PagesOf(k).Cost() <= m.Budget; fits != stays {
+			t.Fatalf("beside %d others a race costs %.2f core-seconds of %.2f", others, m.atRisk, m.Budget)
 		}
 		k.Paused, k.Started, k.Denied = true, k.Started.Add(-time.Hour), mostDenied-4*time.Second
 		if o := m.step(); o.Killing(k) == stays {

@@ -22,7 +22,7 @@ func TestATakeoverInARaceSparesWhatWasSheltered(t *testing.T) {
 		request := size(1, gib)
 		m.add(request, request.Memory, request.Memory*945/1000)
 	}
-	if m.run(3) > 0 {
+	if m.run(3) > 0 || m.Exposed(&m.containers[0]) {
 		t.Fatalf("before the race: %+v", m.Tolerance)
 	}
 
@@ -84,7 +84,7 @@ func TestARaceJustAsAShelteredContainerExitsKeepsWithinTheBudget(t *testing.T) {
 	for _, gib := range []int{6, 6, 2, 2} {
 		m.add(size(1, gib), size(1, gib).Memory, size(1, gib).Memory*97/100)
 	}
-	if m.run(3) > 0 {
+	if m.run(3) > 0 || m.Exposed(&m.containers[0]) {
 		t.Fatalf("before the race: %+v", m.Tolerance)
 	}
 	k := &m.containers[0]

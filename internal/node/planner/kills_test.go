@@ -8,6 +8,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/host"
 )
 
@@ -84,17 +85,24 @@ func TestADipThatUsuallyPassesAndDoesNotStillSparesTheOldest(t *testing.T) {
 }
 
 func TestAContainerThatCrawlsFromItsStartIsGoneIn10s(t *testing.T) {
-	n := warmNode()
-	n.fill(4)
-	n.run(time.Minute) // Or they would go first, and it would wait for the services to recover from that.
-	_ = n.Start("late", &container.Spec{Request: size(1, 2)})
-	for range 10 { // Each second ends with a moment in which everything would fit.
-		n.spike(31.8, 9*host.Step)
-		n.run(host.Step)
+	crawl := func(neighboursAge time.Duration) error {
+		n := warmNode()
+		n.fill(4)
+		n.run(neighboursAge)
+		_ = n.Start("late", &container.Spec{Request: size(1, 2)})
+		for range 10 { // Each second ends with a moment in which everything would fit.
+			n.spike(31.8, 9*host.Step)
+			n.run(host.Step)
+		}
+		if n.Find("late").Phase == host.Live {
+			return fmt.Errorf("it lives on, with %v done", n.Find("late").CPU)
+		}
+		return nil
 	}
-	if n.Find("late").Phase == host.Live {
-		t.Errorf("it lives on, with %v done", n.Find("late").CPU)
+	if err := crawl(time.Minute); err != nil {
+		t.Error(err)
 	}
+	knownbug.Shows(t, "crawler-waits-behind-victims", "^it lives on", crawl(0))
 }
 
 func TestTheMarginCoversAWaitBehindANeighboursLongerRequests(t *testing.T) {

@@ -123,3 +123,12 @@ func TestALowerPriorityOrFarLessWorkMakesWayForAPausedContainer(t *testing.T) {
 		}
 	}
 }
+
+func TestAPausedContainerThatCouldNotFitAnywayKillsNoNeighbour(t *testing.T) {
+	q := newQueue(12)
+	q.crowd()
+	q.containers[0].Priority = 1
+	if q.untilEvicted(nil); q.victim.ID != "paused" {
+		t.Errorf("%+v went", q.victim)
+	}
+}

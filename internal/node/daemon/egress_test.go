@@ -24,13 +24,14 @@ func TestBatchsUploadsLeaveNoQueueForAServiceToWaitIn(t *testing.T) {
 	if w == nil {
 		return
 	}
-	const bytesASecond, samples = 2 << 20, 41
+	const bytesASecond = 2 << 20
+	const warmUp, samples = 160, 161 // Each is five seconds of the link.
 	uplink := sure(netlink.LinkByName("uplink"))
 	sure(0, netlink.QdiscAdd(&netlink.Tbf{
 		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: uplink.Attrs().Index, Parent: netlink.HANDLE_ROOT},
 		Rate:       bytesASecond, Limit: bytesASecond, Buffer: netlink.Xmittime(bytesASecond, 16<<10),
 	}))
-	queued := make(chan uint32, samples)
+	queued := make(chan uint32, warmUp+samples)
 	w.onFarMachine(func() {
 		serveEach(sure(net.Listen("tcp", ":7001")), func(conn net.Conn) {
 			for {
@@ -49,18 +50,15 @@ func TestBatchsUploadsLeaveNoQueueForAServiceToWaitIn(t *testing.T) {
 		c.hear(id, "waiting")
 	}
 	c.Signal("go")
-	var medians []uint32
-	for range 15 { // That is half of the uploads.
-		linuxtest.Patiently(t, "enough has arrived", func() bool { return len(queued) == samples })
-		var queues []uint32
-		for range samples {
-			queues = append(queues, <-queued*1000/bytesASecond)
-		}
-		slices.Sort(queues)
-		if queues[samples/2] <= 12 {
-			return
-		}
-		medians = append(medians, queues[samples/2])
+	linuxtest.Patiently(t, "the warm-up is over", func() bool { return len(queued) >= warmUp })
+	linuxtest.Patiently(t, "enough has arrived", func() bool { return len(queued) == warmUp+samples })
+	var queues []uint32
+	for range warmUp + samples {
+		queues = append(queues, <-queued*1000/bytesASecond)
 	}
-	t.Errorf("the link's queue stayed at %v ms", medians)
+	settled := slices.Sorted(slices.Values(queues[warmUp:]))
+	t.Logf("the median queue is %d ms", settled[samples/2])
+	if settled[samples/2] > 12 {
+		t.Errorf("the link's queue went through %v ms", queues)
+	}
 }

@@ -372,7 +372,7 @@ func (r *lentRig) webhookDown() {
 }
 
 func TestLentPodsOfTwoClustersShareBrokersAndOnePoolHasAVirtualNodeToo(t *testing.T) {
-	t.Parallel()
+	takeTurn(t, 2)
 	east := newLentRig(t, lendingFleet(1, 1, 50*time.Minute), 1)
 	west := newLentCluster(t, east.admissions, "pool=west")
 	west.sublet = east.sublet

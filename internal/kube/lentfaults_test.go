@@ -108,7 +108,7 @@ func (l *load) finish() map[string]int {
 }
 
 func TestLentPodsAreBoundOnlyToRoomWhileNodesShrinkAndGrantsAreLate(t *testing.T) {
-	t.Parallel()
+	takeTurn(t, 1)
 	const late, before, after, slice = 3 * time.Second, 20 * time.Second, 20 * time.Second, 5 * time.Second
 	surging, surgeAt := *lentNodes*3/10, before+15*time.Second+time.Duration(*lentNodes)*4*time.Millisecond
 	r, gate := newLentRig(t, lendingFleet(*lentNodes-surging, surging, surgeAt), 1), new(netfault.Gate) // A second broker would double the open files.
@@ -141,7 +141,7 @@ func TestLentPodsAreBoundOnlyToRoomWhileNodesShrinkAndGrantsAreLate(t *testing.T
 }
 
 func TestLentPodsOutliveFaultsOfTheAdaptersTheSchedulerAndTheLedger(t *testing.T) {
-	t.Parallel()
+	takeTurn(t, 1)
 	r := newLentRig(t, lendingFleet(10, 0, 0), 3)
 	r.setPolicy("")
 	far := r.startAdapter("--webhook-listen=127.0.0.1:0")

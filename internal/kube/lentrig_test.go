@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -83,8 +84,18 @@ func newLentCluster(t *testing.T, a *admissions, values ...string) *lentRig {
 	return r
 }
 
-func newLentPool(t *testing.T, nodes int) (*lentRig, *kubetest.Process) {
+// controlPlanes bounds how many of these tests' clusters run at once. More would starve each other, and real leases would lapse.
+var controlPlanes = semaphore.NewWeighted(3)
+
+// takeTurn makes a test parallel, and waits until it may start so many control planes.
+func takeTurn(t *testing.T, planes int64) {
 	t.Parallel()
+	kubetest.Must(t, controlPlanes.Acquire(t.Context(), planes))
+	t.Cleanup(func() { controlPlanes.Release(planes) })
+}
+
+func newLentPool(t *testing.T, nodes int) (*lentRig, *kubetest.Process) {
+	takeTurn(t, 1)
 	r := newLentRig(t, lendingFleet(nodes, 0, 0), 1)
 	r.setPolicy("")
 	first := r.startAdapter()

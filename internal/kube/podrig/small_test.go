@@ -96,9 +96,10 @@ func removeDaemonSet(w *witness) {
 	w.Kubectl("-n", "sublet", "delete", "daemonset", "sublet-agent", "--cascade=orphan")
 	w.Kubectl("-n", "sublet", "delete", "pods", "--all", "--grace-period=1")
 	w.Guest("while pgrep -fx 'nc -l -p 80'; do sleep 0.5; done")
-	if left := w.Guest("pgrep -l sublet; for pid in $(" + keeper + "); do cat /proc/$pid/cgroup; done"); strings.Contains(left, "agent") || !strings.HasSuffix(left, "/lent.slice-keeper") {
-		w.t.Errorf("with the agent's pod gone, the node has %q", left)
-	}
+	w.Await("the agent to be gone, and the keeper to be left in its own cgroup", func() bool {
+		left := w.Guest("pgrep -l sublet; for pid in $(" + keeper + "); do cat /proc/$pid/cgroup || true; done")
+		return !strings.Contains(left, "agent") && strings.Contains(left+"\n", "/lent.slice-keeper\n")
+	})
 }
 
 func (r *Rig) awaitNoPodGroups() {

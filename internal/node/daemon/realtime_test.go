@@ -25,8 +25,9 @@ type realTimeNode struct {
 	webPID, plainPID int
 }
 
-func newRealTimeNode(t *testing.T, share float64, steps ...string) *realTimeNode {
-	n := &realTimeNode{cluster: newCluster(t, 2, "--services", "cgroup=web cpu=1 memory=64Mi realtime=yes", "--services", "cgroup=plain cpu=0.9 memory=64Mi")}
+func newRealTimeNode(t *testing.T, share float64, flags []string, steps ...string) *realTimeNode {
+	services := []string{"--services", "cgroup=web cpu=1 memory=64Mi realtime=yes", "--services", "cgroup=plain cpu=0.9 memory=64Mi"}
+	n := &realTimeNode{cluster: newCluster(t, 2, slices.Concat(services, flags)...)}
 	if err := n.Scope.Parent.AllowRealTime(share); err != nil {
 		t.Skip("this kernel wants a real-time budget, and has none to spare: ", err)
 	}
@@ -66,10 +67,13 @@ func (n *realTimeNode) await(what string, policy uint32) {
 }
 
 func TestAServiceIsRealTimeOnlyWhileAgentAndKeeperRun(t *testing.T) {
-	n := newRealTimeNode(t, 0.1)
+	program := filepath.Join(t.TempDir(), KeeperName)
+	sure(0, os.Symlink(linuxtest.Program(KeeperName), program))
+	n := newRealTimeNode(t, 0.1, []string{"--keeper", program})
 	keeper := n.keeper(0)
-	if plain, above := classOf(n.plainPID), classOf(keeper); plain.Policy != unix.SCHED_NORMAL || above.Priority != 2 {
-		t.Errorf("the other service has %+v, and the keeper %+v", plain, above)
+	linuxtest.Eventually(t, "the keeper is above the service", func() bool { return classOf(keeper).Priority == 2 })
+	if plain := classOf(n.plainPID); plain.Policy != unix.SCHED_NORMAL {
+		t.Errorf("the other service has %+v", plain)
 	}
 	linuxtest.Eventually(t, "the agent keeps up", func() bool { return classOf(n.agent.Process.Pid).Policy == unix.SCHED_RR })
 	n.signal(n.agent.Process.Pid, syscall.SIGSTOP)
@@ -78,8 +82,10 @@ func TestAServiceIsRealTimeOnlyWhileAgentAndKeeperRun(t *testing.T) {
 	n.signal(n.agent.Process.Pid, syscall.SIGCONT)
 	n.await("it is real-time again", unix.SCHED_RR)
 
+	sure(0, os.Remove(program)) // So no other keeper can start, and what the agent does by itself lasts.
 	n.signal(n.keeper(0), syscall.SIGSTOP)
 	n.await("with a frozen keeper it is normal", unix.SCHED_NORMAL)
+	sure(0, os.Symlink(linuxtest.Program(KeeperName), program))
 	n.await("the next keeper makes it real-time", unix.SCHED_RR)
 
 	n.stop(syscall.SIGKILL)
@@ -95,7 +101,7 @@ func TestARealTimeServiceThatTakesEveryCoreStarvesNobody(t *testing.T) {
 	for name, fault := range map[string]syscall.Signal{"the keeper runs": 0, "it is dead": syscall.SIGKILL, "it is frozen": syscall.SIGSTOP} {
 		t.Run(name, func(t *testing.T) {
 			flood := filepath.Join(t.TempDir(), "flood")
-			n := newRealTimeNode(t, 1, "await="+flood, "spin", "spin")
+			n := newRealTimeNode(t, 1, nil, "await="+flood, "spin", "spin")
 			n.signal(n.keeper(0), fault)
 			sure(0, os.WriteFile(flood, nil, 0o644))
 			n.await("it is normal", unix.SCHED_NORMAL)
@@ -104,7 +110,7 @@ func TestARealTimeServiceThatTakesEveryCoreStarvesNobody(t *testing.T) {
 }
 
 func TestRealTimeServicesGiveWayToVictimsInAHurry(t *testing.T) {
-	n := newRealTimeNode(t, 0.1)
+	n := newRealTimeNode(t, 0.1, nil)
 	for i := range 10 { // The priority is gone for under a second, and a look may miss that.
 		id := container.ID(fmt.Sprint("victim-", i))
 		n.start(id, &container.Spec{

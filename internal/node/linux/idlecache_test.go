@@ -43,7 +43,7 @@ func TestTheKernelsNamesOfFilesAreIdleWhoeverLookedThemUp(t *testing.T) {
 func TestCacheThatTurnsHotCountsOnlyOnceAContainerHasLeftItsRoom(t *testing.T) {
 	n := newNode(t, 2)
 	needsDisk(t)
-	web := n.Service("web", "say", "await="+n.File("read"), "cache=200Mi", "say")
+	web := n.Service("web", "say", "await="+n.File("read"), "cache=200Mi", "say", "reread="+n.File("active"), "say")
 	web.Heard()
 	r := open(t, n, linux.Rule{Cgroup: "web"})
 	r.load("a", 880*grant.MiB)
@@ -58,6 +58,8 @@ func TestCacheThatTurnsHotCountsOnlyOnceAContainerHasLeftItsRoom(t *testing.T) {
 		usage, err := meter.Memory()
 		return err == nil && usage.ActiveCache >= 190*grant.MiB
 	})
+	n.Signal("active")
+	web.Heard()
 	activeAt := mono.Now()
 	r.until("the agent has read that", func() bool { return r.sample.At.Sub(activeAt) > time.Second })
 	if counted := r.read().Services[0].Memory; counted > 100*grant.MiB {

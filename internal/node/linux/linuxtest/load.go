@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/signal"
 	"runtime"
@@ -26,6 +27,7 @@ import (
 //	cache=SIZE  write a file of that size in $TMPDIR, sync it and read it twice
 //	cold=SIZE   the same, but read it never
 //	scan=SIZE   the same, but map it, and from now on read it over and over
+//	reread=FILE read the files of those steps over and over, until FILE is there
 //	sparse=SIZE map that much, and touch one page in sixteen
 //	holed=SIZE  map that much, and touch all but one page in twenty-four
 //	grow=SIZE   fault in that much more memory, one page at a time
@@ -125,6 +127,8 @@ func take(verb, value string) error {
 		return cmp.Or(err, mapErr)
 	case "cache", "cold", "scan":
 		return cache(verb, value)
+	case "reread":
+		return reread(value)
 	case "sparse":
 		return touch(value, func(page int) bool { return page%16 == 0 })
 	case "holed":
@@ -187,6 +191,17 @@ func cache(how, amount string) error {
 }
 
 var kept []*os.File // From the garbage collector.
+
+func reread(until string) error {
+	for ; unix.Access(until, unix.F_OK) != nil; time.Sleep(20 * time.Millisecond) {
+		for _, f := range kept {
+			if _, err := io.Copy(io.Discard, io.NewSectionReader(f, 0, math.MaxInt64)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
 
 func touch(amount string, touches func(page int) bool) error {
 	size, err := grant.ParseBytes(amount)

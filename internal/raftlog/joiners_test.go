@@ -3,6 +3,7 @@ package raftlog_test
 import (
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -86,16 +87,23 @@ func TestAMemberWhoseOwnSnapshotEndsAfterAnInstallCanLeadAnEmptyOne(t *testing.T
 	await()
 	c.Cut(late, leader, empty)
 	write(w, 10)
-	must(t, c.Member(leader).Log().Compact())
+	var snapshots []uint64
+	written := max(c.Member(leader).Standing().Applied, c.Member(empty).Standing().Applied)
+	for _, name := range []string{leader, empty} { // Either may lead by now.
+		c.Await(name+" to apply the writes", func() bool { return c.Member(name).Standing().Applied >= written })
+		must(t, c.Member(name).Log().Compact())
+		snapshots = append(snapshots, c.Member(name).Log().SnapshotIndex())
+	}
 	c.Heal()
-	c.Await("the install", func() bool { return c.Member(late).Log().SnapshotIndex() == c.Member(leader).Log().SnapshotIndex() })
+	c.Await("the install", func() bool { return slices.Contains(snapshots, c.Member(late).Log().SnapshotIndex()) })
 	c.Settle()
 	release()
 	if err := <-done; err == nil {
 		t.Error("the overtaken snapshot was kept")
 	}
-	seat, _ := c.Member(leader).Standing().Seat(late)
-	must(t, c.Member(leader).Log().HandOver(c.Context(), seat.Peer))
+	if now, _ := c.Settle(); now != late {
+		must(t, c.Member(now).Log().HandOver(c.Context(), membertest.Peer(late)))
+	}
 	awaitPhase(c, late, raftlog.Leading)
 	c.Kill(empty)
 	c.Wipe(empty)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/ledger/member/membertest"
 	"sublet.example/sublet/internal/pki"
@@ -164,8 +165,11 @@ func TestAMembersOwnVoteDoesNotBypassItsGate(t *testing.T) {
 	c.Kill(forgetter)
 	rollBack := c.Copy(forgetter)
 	c.Start(forgetter)
+	c.Await("it to pass its gate", func() bool { return c.Member(forgetter).Standing().Phase != raftlog.Starting })
+	c.Cut(lagger, forgetter) // The lagger must miss these writes, whichever of the two leads.
 	w.Write(100)
 	c.Kill(holder, forgetter)
+	c.Spoil(netfault.Conditions{}, lagger, forgetter)
 	rollBack()
 	answeredThenGone(c, holder, forgetter)
 	staysUnavailable(t, c, w)

@@ -19,8 +19,9 @@ func TestALeaderWhoseDiskHangsSaysSoAndLeavesThePoolToItsSuccessor(t *testing.T)
 		defer disks[i].RUnlock()
 	}
 	r.start(0, 1, 2)
-	old := r.leader()
+	r.leader()
 	r.submit(1, time.Millisecond)
+	old := r.leader() // A slow commit may have moved the lead.
 	disks[old].Lock()
 	defer disks[old].Unlock()
 	r.submit(1, time.Millisecond)

@@ -13,6 +13,8 @@ import (
 
 const (
 	judgeEvery = 100 * time.Millisecond
+	// answerAge is how old an answer may be for a leader to judge by it.
+	answerAge = lookEvery + greetTimeout
 	// slowCommit is the commit time from which a leader looks for a much quicker member.
 	slowCommit = 100 * time.Millisecond
 	// LateCommit is the commit time from which renewals are at risk. A call can wait behind several, and a broker whose
@@ -121,6 +123,7 @@ func challenger(leader Standing, answers map[string]Standing) (Standing, advanta
 func (l *Log) watchProgress(e *engine) {
 	var committed, lead uint64
 	var was advantage
+	var applied []uint64 // This member's index at each look of the last answerAge.
 	committedAt, since := time.Now(), time.Now()
 	for l.sleep(judgeEvery) {
 		if now := l.Lead(); now != lead { // The library says that it has lost the lead only once it has saved the next term.
@@ -133,10 +136,13 @@ func (l *Log) watchProgress(e *engine) {
 		e.uncommittedFor.Store(int64(time.Since(committedAt)))
 		l.fitElectionTimeout(e)
 
-		own, answers := l.Standing(), l.links.answersWithin(lookEvery+greetTimeout)
+		own, answers := l.Standing(), l.links.answersWithin(answerAge)
 		if own.Phase == Leading && slices.ContainsFunc(own.fellowVoters(answers), func(a Standing) bool { return a.Phase == Leading && a.Term > own.Term }) {
 			l.resign(e, own.Term) // The library may be stuck in a write, and would not hear of its successor.
 		}
+		// An answer is held against what the leader had applied before it, or under load every follower would seem to lag.
+		applied = append(applied[max(0, len(applied)-int(answerAge/judgeEvery)):], own.Applied)
+		own.Applied = applied[0]
 		to, why := challenger(own, answers)
 		if unheard := len(own.Voters()) - 1 - len(own.fellowVoters(answers)); unheard >= own.Quorum() && time.Since(committedAt) >= stuckAfter {
 			why = quicker // They could go on by themselves, and can't do worse.

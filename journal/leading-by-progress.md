@@ -44,3 +44,8 @@ The figures before are from another day, on cores with more stolen. Of the 10.4 
 ## Limits
 
 Go's TLS sends small records at first, so a new connection's first large probe has no packet over about 3,600 bytes. A link that passes those and drops 9,000 is named only on and off, though commits that stand still move the lead all the same.
+
+## A busy leader never gave way
+
+The rule compared a follower's last answer with the leader's present index. Past about 700 commits a second every follower seemed to lag, so none could do better. The test of a cut link showed it on a memory file system:
+7, 18 and 19 s to hand over, and never at three times the load. With 0d3079b6 it took 7 s in 12 runs of 12. No test holds that load yet.

@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -186,12 +187,16 @@ func (s *site) loseServer(name string) {
 // checkShares compares for how long each job's containers ran while both had tasks in line, by their nodes' clocks.
 func (s *site) checkShares(heavy, light string) {
 	tasks := printed[pb.ListResponse](s, "sublet task list --all --json").GetTasks()
-	var until time.Time
+	var starts []int64
 	for _, task := range tasks {
-		if started := time.UnixMilli(task.GetEnd().GetUsage().GetStartedUnixMs()); fmt.Sprint(task.GetJob()) == heavy && started.After(until) {
-			until = started
+		if fmt.Sprint(task.GetJob()) == heavy {
+			starts = append(starts, task.GetEnd().GetUsage().GetStartedUnixMs())
 		}
 	}
+	// The heavy team's line is empty once its last tasks are on their way. Any of those may be refused or killed, and start much later.
+	const mostOnTheirWay = 40
+	slices.Sort(starts)
+	until := time.UnixMilli(starts[len(starts)-mostOnTheirWay])
 	ran := map[string]float64{}
 	for _, task := range tasks {
 		from, to := time.UnixMilli(task.GetEnd().GetUsage().GetStartedUnixMs()), time.UnixMilli(task.GetEnd().GetUsage().GetEndedUnixMs())

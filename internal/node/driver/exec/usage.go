@@ -14,14 +14,21 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/cgroup"
-	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/rundir"
 	"sublet.example/sublet/mono"
 )
 
-const noteEvery = 30 * time.Second
+// The kernel counts CPU time, but not memory-time. So memory is sampled, often while a container is young.
+const (
+	firstSample   = 20 * time.Millisecond
+	slowestSample = time.Second
+	noteEvery     = 30 * time.Second
+	// youngShare is into how many samples a young container's age is cut. The last counts until the exit is noted, which on a
+	// busy node is well after the memory went.
+	youngShare = 32
+)
 
-// memoryTime adds up one container's memory over time, which the kernel does not. Its exported fields are noted in usageFile, for the next agent.
+// memoryTime adds up one container's memory over time. Its exported fields are noted in usageFile, for the next agent.
 type memoryTime struct {
 	Version     int
 	At          mono.Time
@@ -40,7 +47,7 @@ func (y *memoryTime) add(now mono.Time, memory grant.Bytes) {
 type usageCount struct {
 	t     *task
 	mu    sync.Mutex
-	ended bool
+	meter *cgroup.Meter // Nil once the container has ended.
 	sum   memoryTime
 	noted memoryTime
 }
@@ -48,64 +55,70 @@ type usageCount struct {
 // countUsage samples a container that has been started, until the function that it returns is called for the total.
 // The container's processes must be gone by then.
 func (d *Driver) countUsage(t *task) func() container.Usage {
+	meter, err := t.Group.Meter()
+	if err != nil { // Its end is marked already.
+		return func() container.Usage { return container.Usage{} }
+	}
 	began := cmp.Or(t.record.Began, t.Started)
-	c := &usageCount{t: t, noted: memoryTime{At: mono.Now()}}
+	c := &usageCount{t: t, meter: meter, noted: memoryTime{At: mono.Now()}}
 	if rundir.ReadJSON(t.Folder.Path(usageFile), &c.sum, &c.sum.Version) != nil {
 		c.sum = memoryTime{Version: rundir.Version, At: began}
 	}
-	d.counts.Store(c, nil)
+	time.AfterFunc(firstSample, func() { d.sampleYoung(c, began) })
 	return func() container.Usage {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		d.counts.Delete(c)
 		ended := max(began, t.endedAt())
 		c.sum.add(ended, c.sum.Memory)
-		c.ended = true
+		cpu, _ := meter.CPU() // Only the group's removal fails it.
+		meter.Close()
+		c.meter = nil
 		toWall := func(at mono.Time) container.UnixMilli {
 			return container.UnixMilli(time.Now().Add(at.Sub(mono.Now())).UnixMilli())
 		}
-		return container.Usage{Started: toWall(began), Ended: toWall(ended), CPU: cpuTime(t.Group), Memory: container.ByteSeconds(c.sum.ByteSeconds)}
+		return container.Usage{Started: toWall(began), Ended: toWall(ended), CPU: cpu, Memory: container.ByteSeconds(c.sum.ByteSeconds)}
 	}
 }
 
-// cpuTime is zero for a group that has been removed.
-func cpuTime(g cgroup.Group) time.Duration {
-	meter, err := g.Meter()
-	if err != nil {
-		return 0
-	}
-	defer meter.Close()
-	cpu, _ := meter.CPU()
-	return cpu
-}
-
-// sampleAll takes the table's own readings at each of the agent's steps, so that a container costs no wake-up and no system call.
-func (d *Driver) sampleAll(ctx context.Context) {
-	tick.Every(ctx, host.Step, func() {
-		now := mono.Now()
-		for key := range d.counts.Range {
-			key.(*usageCount).sample(now)
-		}
-	})
-}
-
-func (c *usageCount) sample(now mono.Time) {
-	memory := c.t.State().Memory
-	if memory == 0 { // It has not been read yet.
-		return
-	}
+// sampleYoung reads a container at growing intervals, and then leaves it to sampleAll.
+func (d *Driver) sampleYoung(c *usageCount, began mono.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.sum.Memory == 0 && now.Sub(c.sum.At) > time.Second { // No agent has counted so far.
-		c.sum.Memory = memory
+	if c.meter == nil {
+		return
 	}
-	c.addLocked(now, memory)
+	now := mono.Now()
+	if usage, err := c.meter.MemoryWithin(grant.MiB); err == nil && c.t.status().Running() {
+		if c.sum.Memory == 0 && now.Sub(c.sum.At) > slowestSample { // No agent has counted so far.
+			c.sum.Memory = usage.Used
+		}
+		c.addLocked(now, usage.Used)
+	}
+	if pause := max(now.Sub(began)/youngShare, firstSample); pause < slowestSample {
+		time.AfterFunc(pause, func() { d.sampleYoung(c, began) })
+	} else {
+		d.counts.Store(c, nil)
+	}
+}
+
+// sampleAll takes the table's own readings of the older containers, so that each costs no wake-up and no system call.
+func (d *Driver) sampleAll(ctx context.Context) {
+	tick.Every(ctx, slowestSample, func() {
+		now := mono.Now()
+		for key := range d.counts.Range {
+			c := key.(*usageCount)
+			c.mu.Lock()
+			c.addLocked(now, c.t.State().Memory)
+			c.mu.Unlock()
+		}
+	})
 }
 
 // addLocked notes the sum whenever the next agent, which carries the last noted memory forward, would be a tenth out.
 func (c *usageCount) addLocked(now mono.Time, memory grant.Bytes) {
 	c.sum.add(now, memory)
-	if change := max(memory-c.noted.Memory, c.noted.Memory-memory); !c.ended && (change > max(memory/10, grant.MiB) || now.Sub(c.noted.At) >= noteEvery) {
+	if change := max(memory-c.noted.Memory, c.noted.Memory-memory); c.meter != nil && (change > max(memory/10, grant.MiB) || now.Sub(c.noted.At) >= noteEvery) {
 		c.noted = c.sum
 		b, _ := json.Marshal(c.sum)
 		_ = os.WriteFile(c.t.Folder.Path(usageFile), b, 0o600) // Without it, the next agent goes by what it finds.

@@ -39,9 +39,12 @@ So the forks, the cgroups and the disk alone take 4.5 to 6 ms, and **the goal of
 | Use cgroups again | 10% | Each keeps its counters and its charge for cache, on which the verdict and the memory rule depend |
 | Build a bare command's mounts once | 2 ms of the launcher's | Each user has its own idmapping, and the view would miss the node's later changes |
 
-**The larger cost was not in the start.** Each container's memory was sampled on a timer of its own, 157 times in its first 32 s. With the wake-ups of Go's runtime that was
-over half of the agent's time beside 100 young containers, and more than a start for any task of some seconds. The readings that the agent takes anyway now serve. Agent and keeper fell from 6.5% of a core
-to 2.3%, both under the profiler. A task of under 100 ms may now count no memory.
+**The larger cost was not in the start.** Each container's memory is sampled on a timer of its own, 157 times in its first 32 s. With the wake-ups of Go's runtime that was
+over half of the agent's time beside 100 young containers, and more than a start for any task of some seconds. dc235294 used the readings that the agent takes anyway. Agent and keeper fell from 6.5% of a core
+to 2.3%, both under the profiler.
+
+**That failed, and 38d3a705 took it back.** Short tasks' memory came out 3.5% under the kernel's count, where 2% is allowed, and the old way is within 0.1%. The likely cause is that the table's readings lag.
+Not tried: each container keeps its own readings, but all are taken at shared instants.
 
 A fifth of the rest was a look for leftovers in each container, four times a second. It now skips one whose CPU time has not moved, so their grace may begin a second later.
 
@@ -64,3 +67,5 @@ A fifth of the rest was a look for leftovers in each container, four times a sec
 
 On four cores of a busy machine `run -- true` took 64, 58 and 56 ms, against 186, 257 and 220, and 100 containers took 2.3 to 2.5%. The node of these runs has no services.
 The tasks a second fell on both machines, with idle CPU left, and the cause is not known. Much else changed between the two commits.
+
+The two rows for 100 containers include the sampling that was taken back. Without it, on the busy machine, they take **5.7%** of a core while they are 8 to 23 s old, and 2.3% from 40 s on. That is one run of each.

@@ -66,7 +66,8 @@ func TestTwoTeamsShareRealNodesThroughASurgeAndTheLossOfAScheduler(t *testing.T)
 		for file in %s; do echo SUBLET_STORE=%[2]s >> $file; done`, s.path("server1/etc/group"), s.path("store"), s.path("*/etc/sublet/cluster.env")))
 	s.follow("install.md: Make a CA")
 	s.follow("install.md: Start the servers")
-	s.write("pools:\n- name: default\n  teams:\n  - {name: heavy, weight: 2}\n  - {name: light}\n", "admin/policy.yaml")
+	// With overcommit, the shares of so short a run are up to a third apart: see docs/known-issues.md.
+	s.write("pools:\n- name: default\n  overcommit: false\n  teams:\n  - {name: heavy, weight: 2}\n  - {name: light}\n", "admin/policy.yaml")
 	s.await("the policy is set", "sublet policy set policy.yaml >/dev/null && echo set", "set")
 	jobs := map[string]string{"heavy": s.submitHashes("heavy"), "light": s.submitHashes("light")}
 	s.await("nothing is lent yet", "sublet explain task "+jobs["light"], "nothing lent")

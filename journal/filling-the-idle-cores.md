@@ -5,7 +5,7 @@
 With [overcommit](overcommit.md) on, a node of 7 cores kept 0.59 to 0.68 of the idle CPU at ordinary load, where a plain `cpu.idle` cgroup keeps 0.95 to 0.98.
 `bench-programs` blamed batch's quota for 0.15 to 0.23. A log of each step showed the planner's limit at 2.3 to 3.0 cores with 3.7 idle, while the services waited for a core 2 to 7% of the time.
 
-All kernel figures are from AMD EPYC virtual machines with cgroup v1, and are **single runs** with phases of 10 to 25 s. The agent lacked `CAP_SYS_RESOURCE`, so batch had no
+All kernel figures are from AMD EPYC virtual machines with cgroup v1, and all but [the full ones](#the-full-runs) are **single runs** with phases of 10 to 25 s. The agent lacked `CAP_SYS_RESOURCE`, so batch had no
 `SCHED_IDLE`, which is [worth 0.04 or more](cpu-harvest.md). The runs on 7 cores shared their host with builds, and three of the six are void, since a service missed its target alone in the rush.
 Only their figures for the ordinary load are used here.
 
@@ -39,11 +39,31 @@ One node of 30 cores, the default programs, a rush of 24 s. It was not void. p99
 in all three, and a plain cgroup's was 1.1 to 1.4 on 7 cores. So the goal of 1.10 is missed too, and only real-time priority for the services has met it.
 
 The first row gave batch 0.24 core, which can hardly triple a tail. Some of it is the benchmark's: it replays the requests of the run alone and adds more whenever the load falls short, so the rush ran at 0.92 against 0.90.
-Two runs with no batch at all differed by the same 0.02 (one pair, on 7 cores). The benchmark was left as it is.
+Two runs with no batch at all differed by the same 0.02 (one pair, on 7 cores). The benchmark was left as it is, and the full runs showed no such gap.
 
 With a sixth of the idle CPU in the rush, these figures come to about 0.71 for the full run. The ceiling with these margins is 0.83 x 0.93 + 0.17 x 0.1 = 0.79.
 
 An earlier attempt at this table lost 4 cores to the host, and all of its runs were void.
+
+## The full runs
+
+`tools/harvest --seed 7`, with `--nodes 3` and with `--cores 30`, at b260a024 on a quiet virtual machine of 32 AMD EPYC cores. Nothing was tuned on seeds 7 or 8. No run was void, and every rush reached 0.90.
+The three nodes of 8 cores ran at once, and each row of 30 cores is one run. p99 is over that alone, as the range over the three services.
+
+| | Kept | Of plain | Finished | Of plain | Ordinary, rush | Ordinary p99 | p99 in the rush | Seconds over target in a row | Killed, needlessly, of starts |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 cores: `cpu.idle` | 0.957, 0.957, 0.960 | | 0.88, 0.88, 0.87 | | 0.96, 0.95-0.96 | 0.62-0.84 | 1.16-4.74 | 10, 5, 5 | 0 |
+| **Sublet** | **0.733, 0.719, 0.725** | 0.75-0.77 | 0.70, 0.67, 0.69 | 0.76-0.80 | 0.86-0.87, 0.06-0.07 | 0.71-0.93 | 1.02-2.68 | 6, 3, 4 | 1, 0, 157 |
+| 0.3.0 | 0.469, 0.446, 0.422 | 0.44-0.49 | 0.45, 0.43, 0.40 | 0.46-0.51 | 0.51-0.56, 0.00 | 0.87-0.99 | 0.98-2.17 | 3, 3, 1 | 12, 12, 126 |
+| 30 cores: `cpu.idle` | 0.930 | | 0.81 | | 0.94, 0.90 | 1.07-1.29 | 1.69-2.98 | 65 | 0 |
+| **Sublet** | **0.740** | 0.80 | 0.64 | 0.79 | 0.85, 0.20 | 1.08-1.26 | 1.30-1.63 | 4 | 5, 0, 196 |
+| 0.3.0 | 0.403 | 0.43 | 0.34 | 0.42 | 0.48, 0.02 | 0.88-1.03 | 1.16-1.34 | 2 | 23, 23, 146 |
+| Seed 8: Sublet | 0.747 | | 0.61 | | 0.85, 0.24 | 1.04-1.24 | 1.19-1.99 | 7 | 7, 0, 203 |
+| With real-time services | 0.739 | | 0.62 | | 0.80, 0.44 | 0.42-0.75 | 0.62-0.86 | 3 | 2, 0, 203 |
+
+Alone, the services were over target for 1 to 3 seconds in a row, and their p99 in the rush was 16 to 27 ms for nginx and PostgreSQL, and 30 to 34 for the JVM.
+**The tail in the rush is worse than under 0.3.0.** The JVM's p99 there passed its 40 ms in all five runs on default settings (42 to 81 ms), and in three of four under 0.3.0. Whether batch caused the runs of 3 to 7 slow seconds was not traced.
+Nor was the shortfall beside real-time services. In the rush, the likely cause is that a squeezed node admits nothing, and so runs out of short tasks.
 
 ## Simulated
 

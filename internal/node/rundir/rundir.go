@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -99,7 +100,7 @@ func CreateJSON(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	draft := filepath.Join(filepath.Dir(path), fmt.Sprintf(".%s.%d", filepath.Base(path), os.Getpid()))
+	draft := filepath.Join(filepath.Dir(path), fmt.Sprintf(".%s.%d", filepath.Base(path), rand.Uint64())) // Two writers with one draft would truncate the linked file.
 	defer os.Remove(draft)
 	if err := os.WriteFile(draft, b, 0o600); err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 	"github.com/hashicorp/raft"
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 
-	"sublet.example/sublet/internal/raftlog/segments"
+	"sublet.example/sublet/internal/base/durable"
 )
 
 // boltFormat is the format of a folder whose entries are in its bbolt file, each with a checksum in its Extensions.
@@ -52,7 +52,7 @@ func (d *disk) convert() error {
 		err = d.entries.Append([]*raft.Log{&e})
 	}
 	_, unsynced := d.entries.Sync()
-	if err := errors.Join(err, unsynced, segments.SyncPath(d.dir)); err != nil {
+	if err := errors.Join(err, unsynced, durable.Sync(d.dir)); err != nil {
 		return err
 	}
 

@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/hashicorp/go-hclog"
@@ -21,6 +22,7 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/durable"
 	"sublet.example/sublet/internal/raftlog/segments"
 )
 
@@ -95,8 +97,16 @@ type disk struct {
 	syncTimes recent
 }
 
-// openDisk opens a data folder, making it if need be, and checks all of it.
-func openDisk(dir string, beforeSync func(), fail func(error)) (_ *disk, err error) {
+// openDisk opens a data folder for writing, making it if need be.
+func openDisk(dir string, beforeSync func(), fail func(error)) (*disk, error) {
+	return inspectDisk(dir, fail, func(d *disk) error {
+		defer func() { d.beforeSync = beforeSync }()
+		return d.prepare()
+	})
+}
+
+// inspectDisk checks all of a data folder, and then has open take the lock of its log.
+func inspectDisk(dir string, fail func(error), open func(*disk) error) (_ *disk, err error) {
 	d := &disk{dir: dir, beforeSync: func() {}, fail: fail}
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -110,23 +120,35 @@ func openDisk(dir string, beforeSync func(), fail func(error)) (_ *disk, err err
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX); err != nil { // Starts take turns, as each replaces the file that has the lock.
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
 	if d.files, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, hclog.NewNullLogger()); err != nil {
 		return nil, err
 	}
 	if err := d.inspect(); err != nil {
 		return nil, err
 	}
+	return d, open(d)
+}
+
+func (d *disk) prepare() error {
 	if err := d.makeLog(); err != nil {
-		return nil, fmt.Errorf("make the log in %s: %w", dir, err)
+		return fmt.Errorf("make the log in %s: %w", d.dir, err)
 	}
 	if err := d.openBolt(bbolt.Options{}); err != nil {
-		return nil, err
+		return err
 	}
-	if err := d.prepareEntries(); err != nil {
-		return nil, fmt.Errorf("prepare the log in %s: %w", dir, err)
+	// A snapshot gets its name only once its files are synced. But the name must be safe before the log behind it goes.
+	if err := errors.Join(d.prepareEntries(), durable.Sync(filepath.Join(d.dir, snapshotFolder))); err != nil {
+		return fmt.Errorf("prepare the log in %s: %w", d.dir, err)
 	}
-	d.beforeSync = beforeSync
-	return d, errors.Join(d.dropLeftovers(), segments.SyncPath(dir), segments.SyncPath(filepath.Dir(dir)))
+	return errors.Join(d.dropLeftovers(), durable.Sync(d.dir), durable.Sync(filepath.Dir(d.dir)))
 }
 
 func (d *disk) prepareEntries() (err error) {
@@ -150,10 +172,14 @@ func (d *disk) close() (err error) {
 	return err
 }
 
-// makeLog gives a new log its name only once it is whole, since a part of one would read as damage.
+// makeLog gives a new log its name only once it is whole, since a part of one would read as damage. It renews one that
+// is there, whose last sync may have failed.
 func (d *disk) makeLog() error {
 	path := filepath.Join(d.dir, logFile)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+	switch _, err := os.Stat(path); {
+	case err == nil:
+		return durable.Renew(path)
+	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
 	draft := filepath.Join(d.dir, draftPrefix+rand.Text())
@@ -249,10 +275,14 @@ func (d *disk) dropLeftovers() error {
 	for _, path := range append(unfinished, drafts...) {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
-	if d.last.Index > 0 && (d.last.Term < d.snapshot.Term || d.last.Index < d.snapshot.Index) {
+	if d.logIsReplaced() {
 		err = errors.Join(err, d.DeleteRange(0, d.last.Index))
 	}
 	return err
+}
+
+func (d *disk) logIsReplaced() bool {
+	return d.last.Index > 0 && (d.last.Term < d.snapshot.Term || d.last.Index < d.snapshot.Index)
 }
 
 // standing returns the part of a Standing that the disk knows.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+	"go.etcd.io/bbolt"
 
 	"sublet.example/sublet/grant"
 )
@@ -91,7 +92,12 @@ func Salvage(dir string, machine Machine) error {
 	if _, err := os.Stat(filepath.Join(dir, logFile)); err != nil {
 		return fmt.Errorf("%s is not a member's data folder: %w", dir, err)
 	}
-	d, err := openDisk(dir, func() {}, func(error) {})
+	d, err := inspectDisk(dir, func(error) {}, func(d *disk) error {
+		if d.label.Format == boltFormat {
+			return d.prepare()
+		}
+		return d.openBolt(bbolt.Options{ReadOnly: true}) // Its disk may be full.
+	})
 	if err != nil {
 		return err
 	}
@@ -108,7 +114,7 @@ func (d *disk) replay(machine Machine) error {
 		return err
 	}
 	a := &applier{machine: machine, disk: d}
-	if err := errors.Join(a.Restore(content), content.Close()); err != nil {
+	if err := errors.Join(a.Restore(content), content.Close()); err != nil || d.logIsReplaced() {
 		return err
 	}
 	for index := d.snapshot.Index + 1; index <= d.last.Index && a.broken == nil; index++ {

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
+	"os"
 
 	"github.com/hashicorp/raft"
 
-	"sublet.example/sublet/internal/raftlog/segments"
+	"sublet.example/sublet/internal/base/durable"
 )
 
 // The library's layout of its snapshots.
@@ -25,11 +25,39 @@ var errOvertaken = errors.New("a later snapshot was finished first")
 
 func (d *disk) List() ([]*raft.SnapshotMeta, error) { return d.files.List() }
 
-func (d *disk) Open(id string) (*raft.SnapshotMeta, io.ReadCloser, error) { return d.files.Open(id) }
+// Open stops the member if a snapshot has been damaged since the start. It could catch nobody up.
+func (d *disk) Open(id string) (*raft.SnapshotMeta, io.ReadCloser, error) {
+	meta, content, err := d.openSnapshot(id)
+	if err == nil {
+		return meta, content, nil
+	}
+	d.closing.Lock() // A later snapshot may be removing this one.
+	defer d.closing.Unlock()
+	if _, removed := os.Stat(d.snapshotPath(id, "")); removed == nil && Unusable(d.dir, err) == nil {
+		err = damaged(d.dir, err)
+		d.fail(err)
+	}
+	return nil, nil, err
+}
+
+func (d *disk) openSnapshot(id string) (*raft.SnapshotMeta, io.ReadCloser, error) {
+	meta, content, err := d.files.Open(id) // It checks the state's checksum.
+	if err != nil {
+		return nil, nil, fmt.Errorf("snapshot %s: %w", id, err)
+	}
+	if err := d.checkMeta(id, meta); err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("snapshot %s: %w", id, err), content.Close())
+	}
+	return meta, content, nil
+}
 
 func (d *disk) Create(version raft.SnapshotVersion, index, term uint64, c raft.Configuration, at uint64, t raft.Transport,
 ) (raft.SnapshotSink, error) {
 	file, err := d.files.Create(version, index, term, c, at, t)
+	if err == nil {
+		meta := &raft.SnapshotMeta{Version: version, ID: file.ID(), Index: index, Term: term, Configuration: c, ConfigurationIndex: at}
+		err = durable.WriteFile(d.snapshotPath(file.ID()+unfinishedSuffix, sumFile), sumOf(meta), 0o600)
+	}
 	if err != nil {
 		return nil, d.broken("start a snapshot", err)
 	}
@@ -46,16 +74,23 @@ func (d *disk) snapshotIndex() uint64 {
 }
 
 func (d *disk) inspectSnapshot() error {
-	all, err := d.files.List()
-	if err != nil || len(all) == 0 {
+	all, err := d.files.List() // It passes over one whose meta.json it can't read.
+	if err != nil {
 		return err
 	}
-	meta, content, err := d.files.Open(all[0].ID) // It checks the checksum.
-	if err != nil {
-		return fmt.Errorf("snapshot %s: %w", all[0].ID, err)
+	if len(all) > 0 {
+		meta, content, err := d.openSnapshot(all[0].ID)
+		if err != nil {
+			return err
+		}
+		defer content.Close()
+		d.snapshot, d.seats = Position{meta.Term, meta.Index}, seatsOf(meta.Configuration)
 	}
-	d.snapshot, d.seats = Position{meta.Term, meta.Index}, seatsOf(meta.Configuration)
-	return content.Close()
+	newest, err := d.newestByName()
+	if err == nil && newest != d.snapshot {
+		err = fmt.Errorf("the snapshot at entry %d: %w", newest.Index, errMeta)
+	}
+	return err
 }
 
 // sink is a snapshot on its way to the disk.
@@ -71,7 +106,7 @@ func (s *sink) Write(p []byte) (int, error) {
 	if s.unsynced += n; err == nil && s.unsynced >= syncEvery {
 		s.unsynced = 0
 		s.disk.beforeSync()
-		err = segments.SyncPath(filepath.Join(s.disk.dir, snapshotFolder, s.ID()+unfinishedSuffix, snapshotFile))
+		err = durable.Sync(s.disk.snapshotPath(s.ID()+unfinishedSuffix, snapshotFile))
 	}
 	if err != nil {
 		return n, s.disk.broken("write a snapshot", err)

@@ -15,6 +15,8 @@ import (
 	"sync"
 
 	"github.com/hashicorp/raft"
+
+	"sublet.example/sublet/internal/base/durable"
 )
 
 // fullSegment is the length from which the next append starts another file. Space is freed a file at a time.
@@ -88,10 +90,20 @@ func Open(dir string, beforeSync func()) (_ *Log, err error) {
 	return l, nil
 }
 
-// Recover drops what a crash left unfinished, and syncs the rest, which may be only in the page cache.
+// Recover drops what a crash left unfinished, and writes again whatever may be only in the page cache. If its sync has
+// failed, another would report success and write nothing.
 func (l *Log) Recover() error {
 	defer l.lockAll()()
-	return l.cut(len(l.segments)-1, l.tail().count())
+	last := len(l.segments) - 1
+	if err := l.tail().renew(); err != nil {
+		return err
+	}
+	if last > 0 {
+		if err := l.syncHeader(l.segments[last-1], l.segments[last-1].end(), true); err != nil {
+			return err
+		}
+	}
+	return l.cut(last, l.tail().count())
 }
 
 func (l *Log) lockAll() (unlock func()) {
@@ -153,7 +165,7 @@ func (l *Log) create(number uint64) (*segment, error) {
 		return nil, err
 	}
 	s := &segment{File: file, number: number, starts: []int64{headerSpace}, size: headerSpace}
-	if err := errors.Join(s.Truncate(headerSpace), l.syncHeader(s, headerSpace, false), SyncPath(l.dir)); err != nil {
+	if err := errors.Join(s.Truncate(headerSpace), l.syncHeader(s, headerSpace, false), durable.Sync(l.dir)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -290,7 +302,7 @@ func (l *Log) cut(place int, keep uint64) error {
 			err = errors.Join(err, os.Remove(l.path(number)))
 		}
 	}
-	return errors.Join(err, s.Truncate(s.size), l.sync(s), SyncPath(l.dir))
+	return errors.Join(err, s.Truncate(s.size), l.sync(s), durable.Sync(l.dir))
 }
 
 // DropThrough drops an entry and all before it, but never the last. Appends go on meanwhile. Calls must not overlap.
@@ -308,7 +320,7 @@ func (l *Log) DropThrough(index uint64) error {
 	err := closeAll(gone)
 	for _, s := range gone { // One at a time, so that a crash leaves no gap.
 		if err == nil {
-			err = errors.Join(os.Remove(s.Name()), SyncPath(l.dir))
+			err = errors.Join(os.Remove(s.Name()), durable.Sync(l.dir))
 		}
 	}
 	return err
@@ -329,13 +341,4 @@ func closeAll(segments []*segment) (err error) {
 		err = errors.Join(err, s.Close())
 	}
 	return err
-}
-
-// SyncPath syncs a file or a folder.
-func SyncPath(path string) error {
-	f, err := os.Open(path) //nolint:gosec // The member's own data folder.
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

@@ -10,6 +10,8 @@ import (
 	"os"
 
 	"github.com/hashicorp/raft"
+
+	"sublet.example/sublet/internal/base/durable"
 )
 
 // A segment is one file: a header, and then a record for each entry. Numbers are big-endian, and each checksum is a
@@ -44,6 +46,7 @@ type segment struct {
 	first  uint64  // The index of its first entry, if it has one.
 	starts []int64 // Of each record, and then of the next.
 	size   int64   // Of the file.
+	synced int64   // What its header said on opening.
 }
 
 func (s *segment) count() uint64 { return uint64(len(s.starts) - 1) }
@@ -98,10 +101,11 @@ func (s *segment) scan() (followed bool, _ error) {
 	if !sealed(header[:headerSize]) {
 		return false, fmt.Errorf("its header: %w", errChecksum)
 	}
+	s.synced = int64(binary.BigEndian.Uint64(header[4:]))
 	for err == nil {
 		err = s.scanRecord(in)
 	}
-	if _, refused := errors.AsType[*os.PathError](err); refused || s.end() < int64(binary.BigEndian.Uint64(header[4:])) {
+	if _, refused := errors.AsType[*os.PathError](err); refused || s.end() < s.synced {
 		return false, fmt.Errorf("the entry at byte %d: %w", s.end(), err)
 	}
 	return header[12] == 1, nil
@@ -125,6 +129,23 @@ func (s *segment) scanRecord(in *bufio.Reader) error {
 		s.note(&e)
 	}
 	return err
+}
+
+// renew moves to a new file if scan found entries that are not known to be synced. They may have been acknowledged, so
+// they can't be cut off and appended again. Nor does every file system mend a failed block that is written over.
+func (s *segment) renew() error {
+	if s.end() == s.synced {
+		return nil
+	}
+	if err := durable.Renew(s.Name()); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(s.Name(), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	s.File, file = file, s.File
+	return file.Close()
 }
 
 // write puts records after the last.

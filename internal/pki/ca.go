@@ -17,7 +17,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"sublet.example/sublet/internal/base/durable"
 
 	"sublet.example/sublet/internal/pki/registry"
 )
@@ -97,7 +97,7 @@ func (ca *CA) Save(dir string) error {
 	if err := cmp.Or(err, Bundle{CA: ca.PEM()}.Write(dir)); err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(dir, caKeyFile), key, secretMode)
+	return durable.WriteFile(filepath.Join(dir, caKeyFile), key, secretMode)
 }
 
 // LoadCA undoes Save.

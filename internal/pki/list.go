@@ -13,7 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/google/renameio/v2"
+	"sublet.example/sublet/internal/base/durable"
 )
 
 // ListVersion names a sorted list of revoked serials. It is a digest, since the ledger's own count goes back with a restore.
@@ -94,7 +94,7 @@ func (l *KeptList) Save() error {
 		return nil
 	}
 	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(first.serials, second.serials))))
-	err := renameio.WriteFile(filepath.Join(l.dir, RevokedFile), []byte(strings.Join(all, "\n")), secretMode, renameio.WithTempDir(l.dir))
+	err := durable.WriteFile(filepath.Join(l.dir, RevokedFile), []byte(strings.Join(all, "\n")), secretMode)
 	if err == nil {
 		l.saved = versions
 	}

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/google/renameio/v2"
 
+	"sublet.example/sublet/internal/base/durable"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member"
@@ -42,8 +44,11 @@ func (c *ledgerBackupCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
 	nodes, records := saved.Size()
-	return say(file.CloseAtomicallyReplace(), "Saved %d nodes and %d records of cluster %016x to %s.", nodes, records, uint64(saved.Cluster()), c.File)
+	return say(durable.Sync(filepath.Dir(c.File)), "Saved %d nodes and %d records of cluster %016x to %s.", nodes, records, uint64(saved.Cluster()), c.File)
 }
 
 type ledgerRestoreCmd struct {

@@ -9,8 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
+	"sublet.example/sublet/internal/base/durable"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/pki"
 )
@@ -47,7 +46,7 @@ func (r *revocations) follow(list ledger.Revoked) {
 	r.newest = list
 	r.credentials.SetRevoked(pki.FromDisk, nil)
 	text, _ := json.Marshal(r.newest) // It holds only numbers and text.
-	if err := renameio.WriteFile(filepath.Join(r.dir, revokedFile), text, 0o600, renameio.WithTempDir(r.dir)); err != nil {
+	if err := durable.WriteFile(filepath.Join(r.dir, revokedFile), text, 0o600); err != nil {
 		r.log.Warn("can't save the revoked certificates", "cause", err)
 	}
 }

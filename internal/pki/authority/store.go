@@ -19,6 +19,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"sublet.example/sublet/internal/base/durable"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/registry"
 )
@@ -80,6 +81,9 @@ func Init(dir string, ca *pki.CA) (*Store, error) {
 	if err := os.Link(draft.Name(), filepath.Join(dir, File)); errors.Is(err, fs.ErrExist) {
 		return nil, refuse("%s holds a CA already; 'sublet pki rotate' replaces one", dir)
 	} else if err != nil {
+		return nil, err
+	}
+	if err := durable.Sync(dir); err != nil {
 		return nil, err
 	}
 	return Open(dir)

@@ -212,7 +212,11 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress,
 		if err == nil && response.Success {
 			return t.acknowledged(id, request)
 		}
-		if err == nil || heartbeat || !t.log.sleep(retryEvery) || !t.stillReplicating(id, request.Term) {
+		if err == nil {
+			skipBack(request, response)
+			return nil
+		}
+		if heartbeat || !t.log.sleep(retryEvery) || !t.stillReplicating(id, request.Term) {
 			return err
 		}
 	}

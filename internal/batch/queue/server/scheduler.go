@@ -145,10 +145,14 @@ func (s *Scheduler) open() (err error) {
 		return err
 	}
 	log, err := raftlog.Open(s.logOptions(), s.replica)
-	if s.log.Store(log); err == nil && log.Standing().Cluster == 0 && (o.alone() || s.replica.head.Load().GetSequence() > 0) {
+	if s.log.Store(log); err != nil {
+		return s.explain(err)
+	}
+	// A log that was set aside is copied again, and no queue is founded beside it.
+	if own := log.Standing(); own.Cluster == 0 && (o.alone() || s.replica.head.Load().GetSequence() > 0 && !own.SetAside) {
 		return o.damaged(errors.New("its log is empty"))
 	}
-	return s.explain(err)
+	return nil
 }
 
 // explain gives an error of the log the advice that suits a scheduler.

@@ -119,7 +119,7 @@ func (c *Core) restore(t *task, from *Task) {
 		c.enqueue(t, c.placer.Add)
 	}
 	c.setMemory(t, from.Shape.Request.Memory)
-	if from.Cancelling {
+	if t.dismissed = from.dismissed; from.Cancelling {
 		c.markCancelling(t)
 	}
 	if from.Last != "" || from.Kills > 0 || from.Retries > 0 {

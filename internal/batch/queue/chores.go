@@ -74,7 +74,9 @@ func (c *Core) BeingCancelled(id TaskID) bool {
 
 // Advance does a bounded part of the work that waits, and reports whether any may be left. Call it before each [Core.Unsaved].
 func (c *Core) Advance(now mono.Time) (more bool) {
-	c.catchUp(now, c.weight+fullChange)
+	if !c.awaitsHindsight() {
+		c.catchUp(now, c.weight+fullChange)
+	}
 	if c.busy = slices.DeleteFunc(c.busy, func(j *job) bool { return c.open[j.ID] != j || j.chore == nil }); len(c.busy) > 0 {
 		j := c.busy[0]
 		c.busy = append(c.busy[1:], j)
@@ -118,7 +120,7 @@ func (c *Core) doSlice(now mono.Time, j *job) {
 	}
 	for range min(SliceTasks, work.uncancelled) {
 		work.uncancelled--
-		c.Cancel(now, j.ID+TaskID(work.uncancelled))
+		c.cancel(now, j.ID+TaskID(work.uncancelled))
 	}
 	if work.uncancelled == 0 {
 		j.chore, j.row.Cancelling = nil, false

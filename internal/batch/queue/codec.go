@@ -48,7 +48,7 @@ func encodeRow(t *Task) ([]byte, error) {
 		Team: t.Job.Team, Named: t.KeepsOutput, Collecting: t.collecting, CountedBefore: t.countedBefore,
 		NextBackoffMicros: t.nextBackoff.Microseconds(), Dropped: uint32(t.dropped), Signalled: uint32(t.signalled),
 		CheckpointSaver: string(t.checkpoint.saver), Checkpointed: t.checkpoint.used,
-		RetryAt: int64(t.retryAt), Requests: t.requests, Revived: t.Revived,
+		RetryAt: int64(t.retryAt), Requests: t.requests, Revived: t.Revived, Dismissed: t.dismissed,
 	}
 	if t.State.Final() {
 		row.State = pb.TaskState(t.State)
@@ -78,7 +78,7 @@ func DecodeRow(data []byte) (Task, error) {
 			},
 		},
 		SpecSize: m.GetSpecBytes(), Keyed: m.GetKeyed(), KeepsOutput: m.GetNamed(), collecting: m.GetCollecting(),
-		Revived: m.GetRevived(), requests: m.GetRequests(),
+		Revived: m.GetRevived(), requests: m.GetRequests(), dismissed: m.GetDismissed(),
 	}, err
 }
 

@@ -34,9 +34,6 @@ type collection struct {
 	// dropping has the tasks whose pieces the unsaved change drops. Pieces are stored ahead of their change, so
 	// those of a later attempt must wait for the next one, or they would be dropped too.
 	dropping map[TaskID]bool
-	// strays has the later containers of such tasks, which a queue finds if it was restored, or had not stored that their
-	// output was lost. Each becomes its task's own if the output is lost again, and is stopped once the task is final.
-	strays map[TaskID]*container.Record
 }
 
 // Exit is a container whose output the driver should read.
@@ -131,18 +128,6 @@ func (c *Core) Unreachable(now mono.Time, e Exit, advanced bool, why error) (aga
 	return true
 }
 
-// endStray takes the end of a later container of a task whose output is being read. It counts only for what it used.
-func (c *Core) endStray(now mono.Time, t *task, r *container.Record) {
-	if stray := c.strays[t.id]; stray != nil && stray.ID == r.ID {
-		delete(c.strays, t.id)
-	}
-	if r.State == container.Ended {
-		c.account(now, t, r)
-		t.count(r.ID)
-		c.note(t)
-	}
-}
-
 // Dropped is OutputLost for output that its node no longer has.
 func (c *Core) Dropped(now mono.Time, e Exit, why error) {
 	t := c.collecting[e.Task]
@@ -167,10 +152,7 @@ func (c *Core) OutputLost(now mono.Time, e Exit, why error) {
 	c.dropping[t.id] = true
 	c.setPhase(t, held)
 	c.note(t)
-	if stray := c.strays[t.id]; stray != nil {
-		delete(c.strays, t.id)
-		c.adopt(now, stray)
-	} else {
+	if !c.adoptStray(now, t) {
 		c.runAgain(now, t)
 	}
 }

@@ -67,6 +67,7 @@ type Core struct {
 	refusedTasks backoffs
 	// nodesUnseenUntil is when a node that this session has not seen can no longer have lent within otherNodesPatience.
 	nodesUnseenUntil mono.Time
+	strays           strays
 	specs
 	jobs
 	teams
@@ -76,6 +77,7 @@ type Core struct {
 	workloads
 	groups
 	restores
+	hindsight
 
 	unsaved  Changes
 	usage    map[UsageKey]*pb.Usage // Unsaved too.
@@ -101,7 +103,8 @@ func NewCore(queue string, observer Observer) *Core {
 		cancelling: map[TaskID]*task{}, lastJob: new(job),
 		jobs: jobs{open: map[TaskID]*job{}, dependents: map[TaskID][]*job{}}, usage: map[UsageKey]*pb.Usage{},
 		teams:      teams{policy: new(pb.Teams), numbers: map[string]placement.Team{}},
-		collection: collection{backlog: newBacklog(), collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}, strays: map[TaskID]*container.Record{}},
+		collection: collection{backlog: newBacklog(), collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}},
+		strays:     strays{},
 		specs:      specs{reserved: map[int]grant.Resources{}},
 	}
 	placer.ConstraintOf = c.laneOf
@@ -142,6 +145,7 @@ func (c *Core) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 	for _, r := range opened.Unfinished {
 		c.inTurn(now, func(now mono.Time) { c.adopt(now, &r) })
 	}
+	c.hindsight = hindsight{reading: true, lastEnded: map[TaskID]container.ID{}}
 	return c.read
 }
 
@@ -149,7 +153,10 @@ func (c *Core) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 func (c *Core) adopt(now mono.Time, r *container.Record) {
 	t := c.taskOf(r.ID)
 	switch {
-	case t == nil: // Another queue's. It keeps its room, and is left to finish.
+	case t == nil: // It keeps its room, and is left to finish.
+		if queue, id := TaskOf(r.ID); queue == c.queue {
+			c.strays[id] = r
+		}
 		return
 	case t.hasCounted(r.ID): // It ended after the ledger's backup.
 		return
@@ -181,7 +188,7 @@ func (c *Core) Lost(mono.Time) { c.leaveSession() }
 func (c *Core) leaveSession() {
 	c.read = c.Mark().Read
 	c.word, c.session, c.stops, c.later = "", nil, nil, nil
-	c.finder = session.Finder{}
+	c.finder, c.hindsight = session.Finder{}, hindsight{}
 	clear(c.strays)
 	c.dropPicks()
 	c.leaveGroups()
@@ -227,9 +234,10 @@ func (c *Core) Prefetch(nodes []*session.Node, ends []container.Record) {
 
 // Ready places as many tasks as fit and as the brokers can take.
 func (c *Core) Ready(now mono.Time, s *session.Core) {
+	c.reading = false
 	c.catchUp(now, fullChange)
 	if c.session == nil && len(c.later) == 0 {
-		c.session = s
+		c.session, c.lastEnded = s, nil
 		c.resumeChores(now)
 		c.endCancelled(now)
 	}

@@ -8,7 +8,7 @@ import (
 
 // Ended finishes a task, or puts it back in line if its container was disrupted or its job retries it.
 func (c *Core) Ended(now mono.Time, r *container.Record) {
-	if c.behind() {
+	if c.foresee(r); c.behind() || c.awaitsHindsight() {
 		kept := *r
 		c.later = append(c.later, func(now mono.Time) { c.takeEnd(now, &kept) })
 	} else {
@@ -18,14 +18,20 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 
 func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	t := c.taskOf(r.ID)
-	if t == nil || t.hasCounted(r.ID) {
+	if c.forgetStray(r.ID); t == nil {
+		return
+	}
+	present, ranAgain := t.Container == r.ID, c.ranAgain(t, r.ID)
+	if t.hasCounted(r.ID) {
+		if present {
+			c.runAgain(now, t)
+		}
 		return
 	}
 	if t.phase == collecting {
 		c.endStray(now, t, r)
 		return
 	}
-	present := t.Container == r.ID
 	if r.State == container.Refused {
 		if present {
 			c.refused(now, t, r.Refusal)
@@ -60,6 +66,11 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	}
 	c.passRoomOn(t)
 	if c.retryFailed(now, t, r, present) {
+		return
+	}
+	if ranAgain && outcome(r.End) != Succeeded { // As in reviveTask.
+		t.Retries, t.strikes = 0, strikes{}
+		c.note(t)
 		return
 	}
 	if !present && t.Container != "" {

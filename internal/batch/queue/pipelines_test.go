@@ -54,7 +54,7 @@ func afterAny(jobs ...TaskID) func(*pb.SubmitJobRequest) {
 }
 
 func (w *storedWorld) beginRetry(m *pb.RetryJobRequest) error {
-	err := w.RetryJob(must(ReadJob(w.store, TaskID(m.GetId()))), m, "")
+	err := w.RetryJob(must(ReadRetry(w.store, m)), m, "")
 	w.save()
 	return err
 }

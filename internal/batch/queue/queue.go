@@ -101,10 +101,23 @@ func (c *Core) add(t *task) {
 	c.note(t)
 }
 
-// Cancel ends a task for good, stopping its container if it has one. It does nothing unless the task is unfinished.
+// Cancel ends a task, stopping its container if it has one. The task is dismissed: no retry of another job revives it.
+// For one that is final already, follow it with [Core.Dismiss].
 func (c *Core) Cancel(now mono.Time, id TaskID) {
+	if t := c.tasks.get(id); t != nil && t.job.Listed && !t.dismissed {
+		if t.dismissed = true; t.cancelling {
+			c.note(t)
+		}
+	}
+	c.cancel(now, id)
+}
+
+// cancel is Cancel for a task that goes with its job or its group.
+func (c *Core) cancel(now mono.Time, id TaskID) {
 	switch t := c.tasks.get(id); {
-	case t == nil || t.cancelling:
+	case t == nil:
+		c.stopStray(id)
+	case t.cancelling:
 	case t.phase.queued() && (c.session != nil || c.neverAsked(t)):
 		c.finish(now, t, Cancelled)
 	default:
@@ -164,7 +177,7 @@ func (c *Core) finish(now mono.Time, t *task, state State) {
 		c.tally(now, t.job, state)
 	}
 	if state == Failed && t.job.group != nil { // The others might wait for it for ever.
-		c.eachTaskOf(t.job, func(other *task) { c.Cancel(now, other.id) })
+		c.eachTaskOf(t.job, func(other *task) { c.cancel(now, other.id) })
 	}
 }
 
@@ -177,10 +190,7 @@ func (c *Core) remove(t *task) {
 	c.counts.SpecBytes -= grant.Bytes(t.specSize)
 	c.tasks.remove(t.id)
 	delete(c.cancelling, t.id)
-	if stray := c.strays[t.id]; stray != nil {
-		c.stops = append(c.stops, stray.ID)
-		delete(c.strays, t.id)
-	}
+	c.stopStray(t.id)
 }
 
 func sizeOf(spec *container.Spec) grant.Bytes { return grant.Bytes(apipb.SpecSize(spec)) }

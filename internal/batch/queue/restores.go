@@ -116,3 +116,32 @@ func cutAttempt(s string) (session string, attempt uint64) {
 	attempt, _ = strconv.ParseUint(number, 10, 64) // Only AppendContainerID makes ids with a queue's name.
 	return session, attempt
 }
+
+// hindsight is for the ends from before a session. A failure among them is final only if its task had no later container: an
+// earlier leader may have run it again for a reason that this copy lacks, such as a retry of its job. So from the first
+// failure on, they wait until all have been read.
+type hindsight struct {
+	reading   bool                    // The session has yet to catch up.
+	lastEnded map[TaskID]container.ID // For the tasks of listed jobs that have an end other than a success.
+}
+
+func (h *hindsight) awaitsHindsight() bool { return h.reading && len(h.lastEnded) > 0 }
+
+// foresee takes an end as it is read.
+func (c *Core) foresee(r *container.Record) {
+	if !c.reading || r.State != container.Ended {
+		return
+	}
+	t := c.taskOf(r.ID)
+	if t != nil && t.job.Listed && !t.hasCounted(r.ID) && (outcome(r.End) != Succeeded || c.lastEnded[t.id] != "") {
+		c.lastEnded[t.id] = r.ID
+	}
+}
+
+// ranAgain takes an end in its turn, and reports whether the task has had a container since.
+func (c *Core) ranAgain(t *task, id container.ID) bool {
+	if c.lastEnded[t.id] == id {
+		delete(c.lastEnded, t.id)
+	}
+	return t.job.Listed && (c.lastEnded[t.id] != "" || t.Container != "" && t.Container != id)
+}

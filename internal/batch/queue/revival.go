@@ -21,10 +21,11 @@ import (
 // [Core.Revive]. The job's row says how far that has come, so another leader goes on from there, and the job starts
 // nothing until all of it is stored.
 //
-// What the driver reads must still be true when the Core takes it. So it lets no other call of RetryJob, Revive or DropSpecs
+// What the driver reads must still be true when the Core takes it. So it lets no other call of RetryJob, Revive, Dismiss or DropSpecs
 // come between a read and the save of what followed from it.
 
 const (
+	// retryKeysKept bounds those in a job's row. The store keeps them all.
 	retryKeysKept = 16
 	// sliceJobs bounds the jobs that one change revives or looks at.
 	sliceJobs = 64
@@ -37,6 +38,8 @@ var ErrNoRetry = errors.New("it can't be retried")
 type Stored interface {
 	// Job returns a listed job, or ErrNoJob.
 	Job(id TaskID) (*pb.JobRow, error)
+	// HadRetry reports whether a job's row has ever had a key of RetryJob.
+	HadRetry(job TaskID, key string) (bool, error)
 	// Dependants returns some of the jobs that were submitted to wait for one, and where to go on, which is zero at the end.
 	Dependants(job, from TaskID, limit int) (ids []TaskID, next TaskID, err error)
 	// Unsuccessful does the same for a job's tasks that failed or were cancelled.
@@ -47,9 +50,19 @@ type Stored interface {
 type StoredJob struct {
 	Row     *pb.JobRow
 	awaited map[uint64]pb.JobState // Unspecified for one that is forgotten.
+	hadKey  bool                   // See ReadRetry.
 }
 
-// ReadJob returns a job for [Core.RetryJob].
+// ReadRetry returns the job of a request, for [Core.RetryJob].
+func ReadRetry(s Stored, m *pb.RetryJobRequest) (*StoredJob, error) {
+	j, err := ReadJob(s, TaskID(m.GetId()))
+	if err == nil {
+		j.hadKey, err = s.HadRetry(TaskID(m.GetId()), m.GetKey())
+	}
+	return j, err
+}
+
+// ReadJob returns a listed job, or ErrNoJob.
 func ReadJob(s Stored, id TaskID) (*StoredJob, error) {
 	row, err := s.Job(id)
 	if err != nil {
@@ -86,7 +99,7 @@ func (c *Core) RetryJob(stored *StoredJob, m *pb.RetryJobRequest, scope string) 
 	switch {
 	case j == nil && !JobIsFinal(row.GetJob()):
 		return ErrUnsettled
-	case slices.Contains(row.GetRetryKeys(), m.GetKey()), row.GetJob().GetSucceeded() == row.GetJob().GetTasks():
+	case stored.hadKey, slices.Contains(row.GetRetryKeys(), m.GetKey()), row.GetJob().GetSucceeded() == row.GetJob().GetTasks():
 		return nil
 	case !c.mayRevive(scope, row.GetJob()):
 		return fmt.Errorf("a retry for team %s: %w: its submitter is now in team %s", cmp.Or(row.GetJob().GetTeam(), DefaultTeam), ErrNotAllowed, c.teamOf(scope))
@@ -227,7 +240,9 @@ func (c *Core) Revive(now mono.Time, read []*Revival) (advanced bool) {
 		advanced = true
 		c.noteJob(j)
 		for i := range r.tasks {
-			c.reviveTask(j, &r.tasks[i])
+			if t := &r.tasks[i]; !t.dismissed || j.row.GetRevival().GetRoot() == uint64(j.ID) {
+				c.reviveTask(now, j, t)
+			}
 		}
 		j.row.Revival.NextDependant, j.row.Revival.NextTask = uint64(r.nextDependant), uint64(r.nextTask)
 		if r.nextTask == 0 {
@@ -273,7 +288,7 @@ func (c *Core) awaitAgain(j, other *job) {
 }
 
 // reviveTask queues a final task again, with all of its retries. It remembers its containers, so that no id is used twice and no end counts twice.
-func (c *Core) reviveTask(j *job, final *Task) {
+func (c *Core) reviveTask(now mono.Time, j *job, final *Task) {
 	if final.State == Failed {
 		j.row.Job.Failed--
 	} else {
@@ -291,6 +306,26 @@ func (c *Core) reviveTask(j *job, final *Task) {
 	}
 	c.note(t)
 	c.unsaved.Tasks[len(c.unsaved.Tasks)-1].Revived = true
+	c.adoptStray(now, t)
+}
+
+// Dismissible reports whether a task may yet run without a retry of its own job.
+func (t *Task) Dismissible() bool {
+	return t.State != Succeeded && t.State != Failed && t.Job.Listed && !t.dismissed
+}
+
+// Dismiss is Cancel for a task that may be final. stored is its row. After ErrUnsettled, read that again.
+func (c *Core) Dismiss(now mono.Time, stored Task) error {
+	switch {
+	case c.tasks.get(stored.ID) != nil:
+		c.Cancel(now, stored.ID)
+	case !stored.State.Final():
+		return ErrUnsettled
+	case stored.Dismissible():
+		stored.dismissed = true
+		c.unsaved.Tasks, c.weight = append(c.unsaved.Tasks, stored), c.weight+rowWeight
+	}
+	return nil
 }
 
 // DropSpecs is CancelJob for a final job that could still be retried. stored is its row.
@@ -298,6 +333,11 @@ func (c *Core) DropSpecs(stored *pb.JobRow) {
 	row := proto.CloneOf(stored)
 	row.KeepsSpecs = false
 	c.noteJob(&job{row: row, weight: weightOfRow(row)})
+	for _, id := range slices.Sorted(maps.Keys(c.strays)) {
+		if first := TaskID(row.GetJob().GetId()); id >= first && id < first+TaskID(row.GetJob().GetTasks()) {
+			c.stopStray(id)
+		}
+	}
 }
 
 // Waiting returns some of the open jobs that wait for one, directly or through others. With a scope, they are that owner's.

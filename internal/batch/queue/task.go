@@ -78,6 +78,7 @@ type Task struct {
 	SpecSize                int32
 	Keyed                   bool
 	KeepsOutput, collecting bool
+	dismissed               bool   // See [Core.Cancel].
 	Revived                 bool   // It was final until this state.
 	requests                uint32 // As in tries. Only a final task that may be revived has it.
 }
@@ -118,6 +119,7 @@ type task struct {
 	phase    phase // Only [Core.setPhase] changes it.
 	// cancelling means that it ends as soon as it is known to have no container. It goes with any phase but ready and backingOff.
 	cancelling  bool
+	dismissed   bool        // See [Core.Cancel].
 	level       grant.Level // What its spec needs of a node. It is learned when an older node is first offered.
 	keyed       bool
 	keepsOutput bool // Its output is to be kept.
@@ -154,7 +156,7 @@ func (t *task) try() {
 
 func (t *task) view() Task {
 	v := Task{ID: t.id, Job: t.job.Job, Shape: t.shape, State: t.phase.state(), Cancelling: t.cancelling, SpecSize: t.specSize, Keyed: t.keyed}
-	v.KeepsOutput, v.collecting = t.keepsOutput, t.phase == collecting
+	v.KeepsOutput, v.collecting, v.dismissed = t.keepsOutput, t.phase == collecting, t.dismissed
 	v.Shape.Team = 0 // The number means nothing to another Core.
 	if t.tries != nil {
 		v.Attempts = t.Attempts

@@ -40,7 +40,7 @@ func (s *Scheduler) RetryJob(ctx context.Context, who pki.Identity, m *pb.RetryJ
 		return nil, fmt.Errorf("a retry %w: upgrade %s first", errNeedsUpgrade, name)
 	}
 	id := queue.TaskID(m.GetId())
-	err = t.withStoredJob(ctx, who, id, func(_ mono.Time, stored *queue.StoredJob) error { return t.core.RetryJob(stored, m, scopeOf(who)) })
+	err = t.withStoredJob(ctx, who, m, func(_ mono.Time, stored *queue.StoredJob) error { return t.core.RetryJob(stored, m, scopeOf(who)) })
 	signal(t.revivals)
 	reply := new(pb.RetryJobResponse)
 	for busy := true; busy && err == nil; {
@@ -63,12 +63,12 @@ func (s *Scheduler) RetryJob(ctx context.Context, who pki.Identity, m *pb.RetryJ
 }
 
 // withStoredJob runs f on the Core with a job that the caller may see, until that is not ErrUnsettled, and returns once all is stored.
-func (t *term) withStoredJob(ctx context.Context, who pki.Identity, id queue.TaskID, f func(mono.Time, *queue.StoredJob) error) error {
+func (t *term) withStoredJob(ctx context.Context, who pki.Identity, m *pb.RetryJobRequest, f func(mono.Time, *queue.StoredJob) error) error {
 	for {
 		var stored *queue.StoredJob
 		var refusal error
 		err := t.withFinalJobs(func(s *store.Store) error {
-			stored, refusal = queue.ReadJob(s, id)
+			stored, refusal = queue.ReadRetry(s, m)
 			return nil
 		}, func(now mono.Time) {
 			switch {
@@ -148,7 +148,7 @@ func (s *Scheduler) cancelForGood(ctx context.Context, who pki.Identity, id queu
 	if err != nil || !row.GetKeepsSpecs() {
 		return err
 	}
-	return t.withStoredJob(ctx, who, id, func(now mono.Time, stored *queue.StoredJob) error {
+	return t.withStoredJob(ctx, who, &pb.RetryJobRequest{Id: uint64(id)}, func(now mono.Time, stored *queue.StoredJob) error {
 		switch {
 		case t.core.Job(id) != nil:
 			t.core.CancelJob(now, id)
@@ -159,4 +159,19 @@ func (s *Scheduler) cancelForGood(ctx context.Context, who pki.Identity, id queu
 		}
 		return nil
 	})
+}
+
+// dismiss follows Cancel, for a task that was final by then, so that no retry of another job revives it.
+func (t *term) dismiss(id queue.TaskID) error {
+	for {
+		var stored queue.Task
+		var refusal error
+		err := t.withFinalJobs(func(s *store.Store) (err error) {
+			stored, err = s.Get(id)
+			return err
+		}, func(now mono.Time) { refusal = t.core.Dismiss(now, stored) })
+		if err := cmp.Or(err, refusal); !errors.Is(err, queue.ErrUnsettled) {
+			return err
+		}
+	}
 }

@@ -39,6 +39,9 @@ func (s *Scheduler) Cancel(ctx context.Context, who pki.Identity, id queue.TaskI
 			}
 		})
 	}
+	if err == nil && len(tasks) > 0 && tasks[0].Dismissible() {
+		err = t.dismiss(id)
+	}
 	return only(tasks, err)
 }
 

@@ -40,6 +40,9 @@ func (s *Store) applyJobs(w *write, rows []*pb.JobRow, age int64) {
 		if row.GetJob().GetReruns() > 0 {
 			s.reopenJob(w, id)
 		}
+		for _, key := range row.GetRetryKeys() {
+			w.set(retryKey(queue.TaskID(id), key), nil)
+		}
 		if row.GetKey() != nil {
 			w.put(jobKey(row), &pb.KeyRow{Id: id, Digest: row.GetKey().GetDigest()})
 		}
@@ -107,6 +110,9 @@ func (s *Store) forgetJobs(w *write, age int64) {
 			}
 			for _, other := range row.GetAwaited() {
 				w.delete(dependantKey(other, m.GetId()))
+			}
+			if len(row.GetRetryKeys()) > 0 {
+				w.check(w.batch.DeleteRange(retryKeyTable.at(m.GetId()), retryKeyTable.at(m.GetId()+1), nil))
 			}
 			if w.delete(key); row.GetKey() != nil {
 				w.delete(jobKey(row))

@@ -16,6 +16,13 @@ func dependantKey(job, dependant uint64) []byte {
 	return binary.BigEndian.AppendUint64(dependantTable.at(job), dependant)
 }
 
+func retryKey(job queue.TaskID, key string) []byte { return append(retryKeyTable.of(job), key...) }
+
+// HadRetry implements [queue.Stored].
+func (s *Store) HadRetry(job queue.TaskID, key string) (bool, error) {
+	return read(s.db, retryKey(job, key), func([]byte) error { return nil })
+}
+
 // Dependants implements [queue.Stored].
 func (s *Store) Dependants(job, from queue.TaskID, limit int) (ids []queue.TaskID, next queue.TaskID, _ error) {
 	keys, err := s.db.NewIter(&pebble.IterOptions{LowerBound: dependantKey(uint64(job), uint64(from)), UpperBound: dependantTable.of(job + 1)})

@@ -61,6 +61,7 @@ const (
 	secretTable     table = 'z' // A SecretRow for each name and team.
 	checkpointTable table = 'c' // Nothing, for each final task whose checkpoint is yet to be deleted.
 	resumableTable  table = 'C' // Its job's id, for each such task that a retry of that job could resume. It is not in the last table.
+	retryKeyTable   table = 'R' // Nothing, for each job's id and each key with which it was retried.
 	dependantTable  table = 'd' // Nothing, for each job's id and that of one that was submitted to wait for it.
 )
 

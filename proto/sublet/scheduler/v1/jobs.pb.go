@@ -950,7 +950,7 @@ func (x *CancelJobRequest) GetId() uint64 {
 type RetryJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Optional, and written like a container id. Set it to make the call safe to repeat: with one of the job's last 16 keys, it changes nothing.
+	// Optional, and written like a container id. Set it to make the call safe to repeat: with a key that the job has had, it changes nothing.
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The job's tasks that run again request at least this much memory.
 	MemoryBytes   int64 `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`

@@ -1448,7 +1448,11 @@ type Row struct {
 	// In a final row that RetryJob could revive: the number in the id of the last container that was asked for.
 	Requests uint32 `protobuf:"varint,46,opt,name=requests,proto3" json:"requests,omitempty"`
 	// It was final until this row.
-	Revived       bool `protobuf:"varint,47,opt,name=revived,proto3" json:"revived,omitempty"`
+	Revived bool `protobuf:"varint,47,opt,name=revived,proto3" json:"revived,omitempty"`
+	// It was cancelled by its own id, so only a retry of its own job revives it.
+	Dismissed bool `protobuf:"varint,48,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
+	// It is in a group, and what its end counts as depends on those of the other members.
+	Undecided     bool `protobuf:"varint,49,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1717,6 +1721,20 @@ func (x *Row) GetRequests() uint32 {
 func (x *Row) GetRevived() bool {
 	if x != nil {
 		return x.Revived
+	}
+	return false
+}
+
+func (x *Row) GetDismissed() bool {
+	if x != nil {
+		return x.Dismissed
+	}
+	return false
+}
+
+func (x *Row) GetUndecided() bool {
+	if x != nil {
+		return x.Undecided
 	}
 	return false
 }
@@ -2163,7 +2181,7 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"gap_micros\x18\x05 \x01(\x03R\tgapMicros\x12\x18\n" +
 	"\avouched\x18\x06 \x01(\x04R\avouched\x12\x18\n" +
-	"\asession\x18\a \x01(\x04R\asession\"\xeb\a\n" +
+	"\asession\x18\a \x01(\x04R\asession\"\xa7\b\n" +
 	"\x03Row\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
@@ -2205,7 +2223,9 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\fcheckpointed\x18) \x01(\bR\fcheckpointed\x12\x19\n" +
 	"\bretry_at\x18- \x01(\x03R\aretryAt\x12\x1a\n" +
 	"\brequests\x18. \x01(\rR\brequests\x12\x18\n" +
-	"\arevived\x18/ \x01(\bR\arevived\"X\n" +
+	"\arevived\x18/ \x01(\bR\arevived\x12\x1c\n" +
+	"\tdismissed\x180 \x01(\bR\tdismissed\x12\x1c\n" +
+	"\tundecided\x181 \x01(\bR\tundecided\"X\n" +
 	"\x06KeyRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x10\n" +

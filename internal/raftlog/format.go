@@ -15,16 +15,19 @@ func (l *Log) Cold() bool {
 	return l.gate.cold(l.applier.applied.Load(), func() []Seat { return l.Standing().Seats })
 }
 
-// OlderVoter returns a voter that may read less than this member does, or "". One that has not answered this process
+// OlderVoter is VoterBelow for the newest format that this member reads.
+func (l *Log) OlderVoter() string { return l.VoterBelow(l.options.Reads) }
+
+// VoterBelow returns another voter that may not read a format, or "". One that has not answered this process
 // counts as older, unless all are known to have been upgraded.
-func (l *Log) OlderVoter() string {
+func (l *Log) VoterBelow(format uint32) string {
 	own := l.Standing()
 	for _, p := range own.Voters() {
 		reads := own.AllRead
 		if a := l.links.lastAnswer(p.Name); a.Name != "" {
 			reads = a.Reads
 		}
-		if p.Name != own.Name && reads < own.Reads {
+		if p.Name != own.Name && reads < format {
 			return p.Name
 		}
 	}

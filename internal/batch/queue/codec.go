@@ -1,7 +1,10 @@
 package queue
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -9,10 +12,22 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/unknownfields"
 	"sublet.example/sublet/internal/batch/placement"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	v1 "sublet.example/sublet/proto/sublet/v1"
 )
+
+// ErrFormat marks a queue that this release can't read.
+var ErrFormat = errors.New("another release wrote the queue")
+
+// CheckKnown returns ErrFormat if a stored message has a field that this release would ignore.
+func CheckKnown(m proto.Message) error {
+	if err := unknownfields.Check(m); err != nil {
+		return fmt.Errorf("%w: %w", ErrFormat, err)
+	}
+	return nil
+}
 
 // EncodeSpec gives equal specs equal bytes.
 func EncodeSpec(spec *container.Spec) ([]byte, error) {
@@ -23,7 +38,7 @@ func EncodeSpec(spec *container.Spec) ([]byte, error) {
 func DecodeSpec(data []byte) (*container.Spec, error) {
 	var m v1.Spec
 	err := m.UnmarshalVT(data)
-	return apipb.SpecFrom(&m), err
+	return apipb.SpecFrom(&m), cmp.Or(err, CheckKnown(&m))
 }
 
 func digestOf(encodedSpec []byte) []byte {
@@ -79,7 +94,7 @@ func DecodeRow(data []byte) (Task, error) {
 		},
 		SpecSize: m.GetSpecBytes(), Keyed: m.GetKeyed(), KeepsOutput: m.GetNamed(), collecting: m.GetCollecting(),
 		Revived: m.GetRevived(), requests: m.GetRequests(), dismissed: m.GetDismissed(),
-	}, err
+	}, cmp.Or(err, CheckKnown(&m))
 }
 
 func progressTo(mark Mark, age time.Duration) *pb.Progress {

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -51,7 +52,7 @@ func (j *CheckedJob) copyOptions(to *pb.Job) {
 	}
 }
 
-// NewerField returns the name of a field of a request that a scheduler of 0.3.0 would ignore, or nothing. It does not look into the spec.
+// NewerField returns the name of a field of a request that a scheduler of 0.3.0 would ignore, or nothing. Of the spec it looks only at the outputs.
 func NewerField(m *pb.SubmitJobRequest) string {
 	switch {
 	case m.GetFirstIndex() != 0:
@@ -68,6 +69,8 @@ func NewerField(m *pb.SubmitJobRequest) string {
 		return "together"
 	case m.GetFinishBy() != nil:
 		return "finish_by"
+	case slices.ContainsFunc(m.GetSpec().GetOutputs(), func(name string) bool { return strings.Contains(name, indexMark) }):
+		return "spec.outputs"
 	}
 	return ""
 }

@@ -88,3 +88,12 @@ func TestATeamsOtherTasksRunOnAnOlderNodeWhileOneWaits(t *testing.T) {
 		t.Errorf("%d specs are still held", w.held.len())
 	}
 }
+
+func TestAnIndexInAnOutputIsNewerThanTheThirdRelease(t *testing.T) {
+	for name, want := range map[string]string{"part.csv": "", "part-{index}.csv": "spec.outputs"} {
+		m := queuetest.ArrayOf(2)
+		if m.Spec.Outputs = []string{name}; NewerField(m) != want {
+			t.Errorf("with the output %s, 0.3.0 would ignore %q", name, NewerField(m))
+		}
+	}
+}

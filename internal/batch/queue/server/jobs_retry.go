@@ -36,7 +36,7 @@ func (s *Scheduler) RetryJob(ctx context.Context, who pki.Identity, m *pb.RetryJ
 	if err != nil {
 		return nil, err
 	}
-	if name := s.log.Load().OlderVoter(); name != "" {
+	if name := s.voterOf030(); name != "" {
 		return nil, fmt.Errorf("a retry %w: upgrade %s first", errNeedsUpgrade, name)
 	}
 	id := queue.TaskID(m.GetId())

@@ -30,14 +30,14 @@ func (s *Scheduler) SubmitJob(ctx context.Context, who pki.Identity, m *pb.Submi
 	if err != nil {
 		return nil, err
 	}
-	if err := checkReplicasHeed(j.Spec(), s.log.Load().OlderVoter); err != nil {
+	if err := checkReplicasHeed(j.Spec(), s.voterOf030); err != nil {
 		return nil, err
 	}
 	row, err := j.Row(OwnerOf(who))
 	if err != nil {
 		return nil, err
 	}
-	if err := suitOlderReplica(m, row, s.log.Load().OlderVoter()); err != nil {
+	if err := suitOlderReplica(m, row, s.voterOf030()); err != nil {
 		return nil, err
 	}
 	release, err := t.keys.claim(ctx, []queue.Submission{{Key: m.GetKey(), Scope: row.GetKey().GetScope()}})

@@ -6,6 +6,7 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/internal/base/unknownfields"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	v1 "sublet.example/sublet/proto/sublet/v1"
@@ -25,6 +26,7 @@ func (t *term) followTeams() {
 	for t.ctx.Err() == nil {
 		request := &v1.GetTeamsRequest{Pool: t.options.Client.Pool, Idle: sampledAt == 0 || mono.Now().Sub(sampledAt) >= sampleIdleEvery}
 		if reply, err := client.Call(t.ctx, operators(), rpc.OperatorServiceClient.GetTeams, request); err == nil {
+			unknownfields.Drop(reply) // Brokers are upgraded first, and the queue stores only what its format has.
 			t.chunks.Expect(string(reply.GetStoreId()))
 			t.client.Do(func(now mono.Time, _ *session.Core) {
 				t.core.SetTeams(&pb.Teams{Teams: reply.GetTeams(), Cluster: reply.GetCluster(), PolicyVersion: reply.GetPolicyVersion()})

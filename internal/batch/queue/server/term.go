@@ -264,8 +264,8 @@ func (t *term) saveOnce(ctx context.Context, last *queue.Changes) (err error) {
 	})
 	gctune.Limit(limit)
 	t.putOffCollection(surging)
-	switch {
-	case !changes.Empty() || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
+	switch stored, next := t.formats(); {
+	case !changes.Empty() || stored != next || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
 		err = t.commit(ctx, changes)
 	case awaited && !t.options.alone():
 		if err = t.log.Load().Barrier(ctx); err == nil && !t.leads() {
@@ -330,6 +330,7 @@ func (t *term) propose(ctx context.Context, added []queue.Added, e *pb.Entry) (e
 		return err
 	}
 	e.Term, e.Sequence = t.number, t.sequence+1
+	_, e.Format = t.formats()
 	entry, err := store.Pack(e)
 	if err != nil {
 		return err

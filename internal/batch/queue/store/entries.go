@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -78,7 +79,11 @@ func Pack(m proto.Message) (_ []byte, err error) {
 	plain := scratch.Get().(*[]byte)
 	defer scratch.Put(plain)
 	*plain, err = proto.MarshalOptions{}.MarshalAppend((*plain)[:0], m)
-	return compressor.EncodeAll(*plain, make([]byte, 0, len(*plain)/8)), err
+	packed := make([]byte, 0, len(*plain)/8)
+	if e, ok := m.(*pb.Entry); ok && e.GetFormat() > Format2 {
+		packed = append(packed, formatMark...)
+	}
+	return compressor.EncodeAll(*plain, packed), err
 }
 
 // Unpack undoes [Pack].
@@ -111,14 +116,17 @@ func UnpackAfter(data []byte, stored uint64) (*pb.Entry, error) {
 		if e.GetSequence() <= stored {
 			return nil
 		}
-		return proto.Unmarshal(plain, e)
+		if err := proto.Unmarshal(plain, e); err != nil {
+			return err
+		}
+		return checkEntry(e)
 	})
 }
 
 func decompress(data []byte, use func(plain []byte) error) (err error) {
 	plain := scratch.Get().(*[]byte)
 	defer scratch.Put(plain)
-	if *plain, err = decompressor.DecodeAll(data, (*plain)[:0]); err != nil {
+	if *plain, err = decompressor.DecodeAll(bytes.TrimPrefix(data, []byte(formatMark)), (*plain)[:0]); err != nil {
 		return err
 	}
 	return use(*plain)

@@ -166,7 +166,7 @@ func (s *Store) Job(id queue.TaskID) (*pb.JobRow, error) {
 	if err == nil && !found {
 		err = queue.ErrNoJob
 	}
-	return row, err
+	return row, cmp.Or(err, queue.CheckKnown(row))
 }
 
 // ListJobs returns a page of the stored jobs that a request asks for, and where to go on. With a scope, it has only that owner's.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 	"os"
@@ -24,9 +23,6 @@ import (
 	"sublet.example/sublet/internal/raftlog"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
-
-// Format is the number of the format that a Head must have.
-const Format = 2
 
 // ErrDamaged marks a data folder whose content is not what was written.
 var ErrDamaged = raftlog.ErrDamaged
@@ -116,17 +112,6 @@ func Open(files vfs.FS, dir string, log *slog.Logger) (*Store, error) {
 		return nil, errors.Join(err, db.Close())
 	}
 	return s, nil
-}
-
-// ErrFormat marks a queue that this release can't read.
-var ErrFormat = errors.New("another release wrote the queue")
-
-// CheckFormat returns ErrFormat unless this release can read a head's queue.
-func CheckFormat(head *pb.Head) error {
-	if head.GetFormat() != Format {
-		return fmt.Errorf("%w: it has format %d, and this version reads only %d", ErrFormat, head.GetFormat(), Format)
-	}
-	return nil
 }
 
 // Head returns how far the store has come. Only the goroutine that applies may call it.
@@ -264,7 +249,7 @@ func (s *Store) Apply(e *pb.Entry) ([]queue.Task, error) {
 		w.put(recentUseTable.at(0), change.GetRecentUse())
 	}
 	head := proto.CloneOf(s.head)
-	head.Sequence, head.Progress = e.GetSequence(), change.GetProgress()
+	head.Sequence, head.Progress, head.Format = e.GetSequence(), change.GetProgress(), max(head.GetFormat(), e.GetFormat())
 	s.keepHistory(w, head, tasks)
 	return tasks, s.commit(w, head)
 }

@@ -187,10 +187,12 @@ type Entry struct {
 	// Of the leader that decided it. It is void if another leader appends it.
 	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// Of the change that it is, or belongs to. Changes are numbered from 1 with no gap.
-	Sequence      uint64      `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Added         []*Addition `protobuf:"bytes,3,rep,name=added,proto3" json:"added,omitempty"`
-	Change        *Change     `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
-	Pieces        []*Piece    `protobuf:"bytes,5,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Sequence uint64      `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Added    []*Addition `protobuf:"bytes,3,rep,name=added,proto3" json:"added,omitempty"`
+	Change   *Change     `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	Pieces   []*Piece    `protobuf:"bytes,5,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// The queue has at least this format from here on. Zero from a leader before 0.5.0.
+	Format        uint32 `protobuf:"varint,6,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *Entry) GetPieces() []*Piece {
 		return x.Pieces
 	}
 	return nil
+}
+
+func (x *Entry) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // Some of a task's output, which counts only once a KeptOutput names it.
@@ -2073,13 +2082,14 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"same_files\x18\x05 \x01(\bR\tsameFiles\x12\x1f\n" +
 	"\vsame_labels\x18\x06 \x01(\bR\n" +
-	"sameLabels\"\xd5\x01\n" +
+	"sameLabels\"\xed\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x123\n" +
 	"\x05added\x18\x03 \x03(\v2\x1d.sublet.scheduler.v1.AdditionR\x05added\x123\n" +
 	"\x06change\x18\x04 \x01(\v2\x1b.sublet.scheduler.v1.ChangeR\x06change\x122\n" +
-	"\x06pieces\x18\x05 \x03(\v2\x1a.sublet.scheduler.v1.PieceR\x06pieces\"[\n" +
+	"\x06pieces\x18\x05 \x03(\v2\x1a.sublet.scheduler.v1.PieceR\x06pieces\x12\x16\n" +
+	"\x06format\x18\x06 \x01(\rR\x06format\"[\n" +
 	"\x05Piece\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x16\n" +

@@ -130,7 +130,7 @@ func (s *Store) readCopy(ctx context.Context, at ChunkPlace, name string, conten
 	if found[0] == found[1] {
 		return ErrNoChunk
 	}
-	return errors.New("two reads of a chunk gave different bytes")
+	return errUnsteady
 }
 
 // RetireChunk retires the copies that there are now, and returns the call that deletes just those.

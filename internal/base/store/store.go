@@ -46,6 +46,7 @@ type Bucket interface {
 	// A bucket that keeps a draft reads past size just before that appears, and drops it at any error but the end.
 	Put(ctx context.Context, name string, r io.Reader, size int64) error
 	// Get reads length bytes from offset, or with a length of zero the whole object. A missing one is [fs.ErrNotExist].
+	// The reader ends early only where the object does. No other error of it is [io.EOF] or [io.ErrUnexpectedEOF].
 	Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 	// Delete is no error for an object that is missing.
 	Delete(ctx context.Context, name string) error
@@ -164,26 +165,32 @@ func (s *Store) PutOutput(ctx context.Context, id container.ID, pool string, par
 	return s.verify(ctx) // A mount may have gone meanwhile.
 }
 
-// The errors of ReadOutput.
+// The errors of ReadOutput. A restore may give ErrDamaged too.
 var (
 	ErrNotStored  = errors.New("the store does not have it")
 	ErrDamaged    = errors.New("it is damaged") // Another try would not help.
 	ErrNotWritten = errors.New(container.NotWritten)
 )
 
+var errUnsteady = errors.New("two reads gave different bytes")
+
 const maxChunk = 1 << 20
 
-func (s *Store) index(ctx context.Context, id container.ID) (parts []entry, _ error) {
+func (s *Store) index(ctx context.Context, id container.ID) ([]entry, error) {
 	if known, ok := s.indexes.Load(id); ok {
 		return known, nil
 	}
-	index, err := s.getBytes(ctx, outputName(id, indexName), 0, 0)
+	return s.readIndex(ctx, id)
+}
+
+func (s *Store) readIndex(ctx context.Context, id container.ID) (parts []entry, _ error) {
+	_, err := readChecked(func() ([]byte, error) { return s.getBytes(ctx, outputName(id, indexName), 0, 0) }, func(index []byte) bool {
+		parts = nil
+		return json.Unmarshal(index, &parts) == nil && !slices.ContainsFunc(parts, entry.miscounted)
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrNotStored
-	} else if err == nil {
-		err = json.Unmarshal(index, &parts)
-	}
-	if err != nil {
+	} else if err != nil {
 		return nil, fmt.Errorf("the store's index of %s: %w", id, err)
 	}
 	if slices.ContainsFunc(parts, func(p entry) bool { return p.Size > maxChunk }) {
@@ -220,7 +227,11 @@ func (s *Store) ReadOutput(ctx context.Context, q link.LogQuery) (link.LogChunk,
 	}
 	at, length := chunk.Offset-p.Start, min(left, int64(q.Most()))
 	from, to := p.blocksOf(at, at+length)
-	blocks, err := s.readChecked(ctx, outputName(q.ID, p.name(i)), p, from, to)
+	blocks, err := readChecked(func() ([]byte, error) { return s.readRange(ctx, q.ID, p.name(i), from, to) },
+		func(blocks []byte) bool { return int64(len(blocks)) == to-from && p.intact(from, blocks) })
+	if errors.Is(err, ErrDamaged) && int64(len(blocks)) < to-from {
+		err = fmt.Errorf("%w: it is cut short, or gone", err)
+	}
 	if err != nil {
 		return link.LogChunk{}, fmt.Errorf("the store's copy of %v of %s: %w", q.Output, q.ID, err)
 	}
@@ -229,36 +240,39 @@ func (s *Store) ReadOutput(ctx context.Context, q link.LogQuery) (link.LogChunk,
 }
 
 // readChecked takes an object for damaged if two reads give the same wrong bytes. Otherwise the way here is to blame.
-func (s *Store) readChecked(ctx context.Context, name string, p entry, from, to int64) ([]byte, error) {
+func readChecked(read func() ([]byte, error), right func([]byte) bool) ([]byte, error) {
 	var found [2][]byte
 	for i := range found {
-		found[i] = make([]byte, to-from)
-		if err := s.readRange(ctx, name, from, found[i]); err != nil || p.intact(from, found[i]) {
+		var err error
+		if found[i], err = read(); err != nil || right(found[i]) {
 			return found[i], err
 		}
 	}
 	if bytes.Equal(found[0], found[1]) {
-		return nil, ErrDamaged
+		return found[0], ErrDamaged
 	}
-	return nil, errors.New("two reads gave different bytes")
+	return nil, errUnsteady
 }
 
-func (s *Store) readRange(ctx context.Context, name string, from int64, into []byte) error {
-	object, err := s.bucket.Get(ctx, name, from, int64(len(into)))
-	if err != nil {
-		return err
+// readRange returns as much of a range as one of an output's objects has. One that has gone while its index stays has nothing.
+func (s *Store) readRange(ctx context.Context, id container.ID, name string, from, to int64) ([]byte, error) {
+	object, err := s.bucket.Get(ctx, outputName(id, name), from, to-from)
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err := s.readIndex(ctx, id) // All of it may have expired, or a mount may have failed.
+		return nil, err
+	} else if err != nil {
+		return nil, err
 	}
 	defer object.Close()
-	switch _, err := io.ReadFull(object, into); {
-	case s.folder != "" && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)): // From S3, a broken connection ends alike.
-		return fmt.Errorf("%w: it is cut short", ErrDamaged)
-	case err != nil:
-		return fmt.Errorf("it is cut short: %w", err)
+	into := make([]byte, to-from+1)
+	switch n, err := io.ReadFull(object, into); {
+	case err == nil: // A server that ignores a range sends the whole object.
+		return nil, errors.New("the store sent more than was asked for")
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+		return into[:n], nil
+	default:
+		return nil, err
 	}
-	if more, _ := io.CopyN(io.Discard, object, 1); more > 0 { // A server that ignores a range sends the object from its start.
-		return errors.New("the store sent more than was asked for")
-	}
-	return nil
 }
 
 func (s *Store) putBytes(ctx context.Context, name string, b []byte) error {

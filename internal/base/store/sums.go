@@ -42,3 +42,8 @@ func (p entry) intact(from int64, blocks []byte) bool {
 	want := p.Sums[min(int(from/summedBlock), len(p.Sums)):]
 	return len(p.Sums) == 0 || slices.Equal(found.sums, want[:min(len(want), len(found.sums))])
 }
+
+// miscounted reports whether the size and the sums disagree.
+func (p entry) miscounted() bool {
+	return len(p.Sums) > 0 && int64(len(p.Sums)) != (p.Size+summedBlock-1)/summedBlock
+}

@@ -236,6 +236,7 @@ func TestABadStoreIsRefusedByName(t *testing.T) {
 	for location, want := range map[string]string{
 		filepath.Join(t.TempDir(), "missing"): "no such file", "gs://b": "must be a folder", "s3://": "no bucket",
 		"s3://key:secret@b": "AWS_ACCESS_KEY_ID", "s3://b?endpiont=x": "endpiont", "s3://b?endpoint=host:9000": "https://",
+		"s3://b?endpoint=https://store.test/s3": "can't have a path",
 	} {
 		if _, err := (bucket.Flags{Store: location}).Open(); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%s: %v", location, err)

@@ -65,7 +65,8 @@ func insistFor(ctx context.Context, patience func(error) time.Duration, request 
 	if deadline, hurried := ctx.Deadline(); hurried {
 		most = time.Until(deadline) / 10
 	}
-	var failingSince time.Time
+	var failingSince, alikeSince time.Time // The second is when failures with the last one's patience began.
+	var allowed time.Duration
 	for pause := 200 * time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
 		err := request()
 		if err == nil {
@@ -74,8 +75,11 @@ func insistFor(ctx context.Context, patience func(error) time.Duration, request 
 		if failingSince.IsZero() {
 			failingSince = time.Now()
 		}
+		if now := patience(err); now != allowed {
+			allowed, alikeSince = now, time.Now()
+		}
 		moved(ctx)
-		if time.Since(failingSince) >= min(most, patience(err)) || mono.Sleep(ctx, pause/2+rand.N(pause/2)) != nil {
+		if time.Since(failingSince) >= most || time.Since(alikeSince) >= allowed || mono.Sleep(ctx, pause/2+rand.N(pause/2)) != nil {
 			return err
 		}
 	}
@@ -90,27 +94,4 @@ func excuseSilence(ctx context.Context) (stop func()) {
 		}
 	}()
 	return stop
-}
-
-var (
-	errWebPage       = errors.New("the reply is a web page, and not S3's; is a proxy in the way?")
-	errStrayNotFound = errors.New("the reply is a 404 that is not S3's; is a proxy in the way?")
-)
-
-// replies sees to what the client overlooks in a reply.
-type replies struct{ http.RoundTripper }
-
-func (t replies) RoundTrip(request *http.Request) (*http.Response, error) {
-	reply, err := t.RoundTripper.RoundTrip(request)
-	if err != nil {
-		return nil, err
-	}
-	// The client would read a proxy's page as a listing with nothing in it, or as the success of a write.
-	// Google gives this type to replies with no body.
-	if reply.StatusCode == http.StatusOK && strings.HasPrefix(reply.Header.Get("Content-Type"), "text/html") &&
-		(request.Method == http.MethodGet || reply.ContentLength > 0) {
-		return nil, errors.Join(errWebPage, reply.Body.Close())
-	}
-	reply.Body = readCloser{moving(request.Context(), reply.Body), reply.Body} // The white space of a slow completion counts.
-	return reply, nil
 }

@@ -53,6 +53,8 @@ func openS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 		return nil, errors.New("it names no bucket")
 	case err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http":
 		return nil, errors.New("its endpoint must start with https:// or http://")
+	case strings.Trim(endpoint.Path, "/") != "":
+		return nil, errors.New("its endpoint can't have a path; the bucket and the prefix go in s3://BUCKET/PREFIX")
 	}
 	var keys *credentials.Credentials
 	switch query.Get("credentials") {
@@ -191,6 +193,9 @@ func (s *s3) get(ctx context.Context, name string, offset, length int64) (io.Rea
 		switch reply := minio.ToErrorResponse(err); {
 		case reply.Code == minio.NoSuchKey && fromTheStore(reply):
 			return fs.ErrNotExist
+		case reply.Code == minio.InvalidRange && fromTheStore(reply): // The object ends before the offset.
+			body = http.NoBody
+			return nil
 		case reply.Code != minio.NoSuchKey && reply.Code != minio.AccessDenied:
 			return err
 		}

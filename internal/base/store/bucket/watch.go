@@ -97,7 +97,7 @@ func (w watched) Put(ctx context.Context, name string, r io.Reader, size int64) 
 func (w watched) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	out, in := io.Pipe()
 	go func() {
-		in.CloseWithError(w.call(ctx, func() {}, func(ctx context.Context) error {
+		err := w.call(ctx, func() {}, func(ctx context.Context) error {
 			body, err := w.medium.get(ctx, name, offset, length)
 			if err != nil {
 				return err
@@ -105,7 +105,11 @@ func (w watched) Get(ctx context.Context, name string, offset, length int64) (io
 			defer body.Close()
 			_, err = io.CopyBuffer(in, moving(ctx, body), make([]byte, min(max(length, 32<<10), 256<<10)))
 			return err
-		}))
+		})
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) { // No reader may take a connection's end for the object's.
+			err = errors.New("the connection broke: " + err.Error())
+		}
+		in.CloseWithError(err)
 	}()
 	begun := bufio.NewReader(out)
 	if _, err := begun.Peek(1); err != nil && !errors.Is(err, io.EOF) {

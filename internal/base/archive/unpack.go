@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -15,7 +16,21 @@ import (
 	"syscall"
 )
 
-var errEntryType = errors.New("an archive may hold only files, folders and links")
+var (
+	errEntryType = errors.New("an archive may hold only files, folders and links")
+	errCut       = fmt.Errorf("the archive is cut short: %w", io.ErrUnexpectedEOF)
+)
+
+// unending fails at its end. Package tar reads nothing past the two empty blocks that end an archive, but does not miss them either.
+type unending struct{ io.Reader }
+
+func (r unending) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	if errors.Is(err, io.EOF) {
+		err = errCut
+	}
+	return n, err
+}
 
 type unpacker struct {
 	root    *os.Root
@@ -29,14 +44,21 @@ type unpacker struct {
 
 // Unpack adds an archive's entries to a folder, in place of files that have their names. Nothing in the archive can lead it out of root.
 func Unpack(root *os.Root, from io.Reader, owner Owner) error {
-	return UnpackExcept(root, from, owner, func(string) bool { return false })
+	return UnpackExcept(root, from, owner, skipNone)
 }
+
+func skipNone(string) bool { return false }
 
 // UnpackExcept is [Unpack] without the entries whose clean names skip accepts.
 func UnpackExcept(root *os.Root, from io.Reader, owner Owner, skip func(name string) bool) error {
+	return unpack(root, bufio.NewReaderSize(from, bufferSize), owner, skip)
+}
+
+// unpack leaves in from whatever follows the archive.
+func unpack(root *os.Root, from *bufio.Reader, owner Owner, skip func(name string) bool) error {
 	u := &unpacker{root: root, owner: owner, buffer: make([]byte, bufferSize)}
 	defer u.leave()
-	r := tar.NewReader(bufio.NewReaderSize(from, bufferSize))
+	r := tar.NewReader(unending{from})
 	for {
 		h, err := r.Next()
 		if errors.Is(err, io.EOF) {

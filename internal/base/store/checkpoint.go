@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -94,32 +93,6 @@ func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, after containe
 	return Restored{a.Generation, found}, s.verify(ctx)
 }
 
-func (s *Store) fetch(ctx context.Context, name string, to Folder) error {
-	archive, err := s.bucket.Get(ctx, name, 0, 0)
-	if err != nil {
-		return err
-	}
-	defer archive.Close()
-	return unpackInto(to, s.paced(ctx, archive))
-}
-
-func unpackInto(to Folder, packed io.Reader) error {
-	root, err := os.OpenRoot(to.Path)
-	if err != nil {
-		return OwnDiskError{err}
-	}
-	defer root.Close()
-	var unread error
-	err = archive.Unpack(root, readerFunc(func(b []byte) (n int, _ error) {
-		n, unread = packed.Read(b)
-		return n, unread
-	}), archive.Owner{UID: to.UID, GID: to.GID, Range: to.Range})
-	if _, ofAFile := errors.AsType[syscall.Errno](err); ofAFile && !errors.Is(err, unread) {
-		return OwnDiskError{err}
-	}
-	return err
-}
-
 // awaited returns ErrSuperseded once no other attempt can have a use for this one's save. A pending object that has gone
 // shows that only if the lease has lapsed. Otherwise someone may have emptied the store, and this node has the only copy.
 func (s *Store) awaited(ctx context.Context, a Attempt) error {
@@ -196,8 +169,8 @@ func (s *Store) putFolder(ctx context.Context, name, dir string, limit grant.Byt
 	}
 	content, packed := io.Pipe()
 	defer content.Close()
-	go func() { packed.CloseWithError(listed.Pack(packed)) }()
-	return s.putChecked(ctx, name, content, listed.Size(), lastCheck)
+	go func() { packed.CloseWithError(listed.PackSealed(packed)) }()
+	return s.putChecked(ctx, name, content, listed.Size()+int64(archive.SealSize), lastCheck)
 }
 
 // putChecked holds the last byte back until lastCheck has passed. A folder asks it again just before the rename.

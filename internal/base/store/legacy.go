@@ -41,7 +41,8 @@ var stub = func() []byte {
 // restoreFirst is for a key of which no attempt has an archive of its own yet. It leaves the stub in place.
 func (s *Store) restoreFirst(ctx context.Context, a Attempt, all saves, to Folder) (found bool, _ error) {
 	shared, err := s.bucket.Get(ctx, legacyArchive(a.Key), 0, 0)
-	if errors.Is(err, fs.ErrNotExist) {
+	missing := errors.Is(err, fs.ErrNotExist)
+	if missing {
 		shared, err = io.NopCloser(strings.NewReader("")), s.verify(ctx)
 	}
 	if err != nil {
@@ -55,7 +56,7 @@ func (s *Store) restoreFirst(ctx context.Context, a Attempt, all saves, to Folde
 	}
 	stubbed, imported := bytes.Equal(head, stub), all.newest(kindImported).name
 	switch {
-	case len(head) > 0 && !stubbed: // It is never older than a copy.
+	case !missing && !stubbed: // It is never older than a copy.
 		found, err = true, s.importLegacy(ctx, a, content, to)
 	case imported != "":
 		found, err = true, s.fetch(ctx, imported, to)
@@ -70,7 +71,7 @@ func (s *Store) restoreFirst(ctx context.Context, a Attempt, all saves, to Folde
 
 // importLegacy stores the shared archive again, since the stub is about to replace it.
 func (s *Store) importLegacy(ctx context.Context, a Attempt, archive io.Reader, to Folder) error {
-	if err := unpackInto(to, archive); err != nil {
+	if err := s.unpackChecked(ctx, legacyArchive(a.Key), archive, to); err != nil {
 		return err
 	}
 	return s.putFolder(ctx, a.object(kindImported), to.Path, math.MaxInt64, func() error { return nil })

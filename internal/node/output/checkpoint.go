@@ -5,6 +5,7 @@ package output
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"iter"
 	"os"
 	"time"
@@ -95,8 +96,8 @@ type Saving struct {
 
 // Save stores the folder, or lets the next attempt go without it if it is not sound.
 func (c Checkpoint) Save(s Saving) error {
-	if _, err := os.Stat(c.Dir); err != nil {
-		return nil //nolint:nilerr // An earlier agent has saved it.
+	if _, err := os.Stat(c.Dir); errors.Is(err, fs.ErrNotExist) {
+		return nil // An earlier agent has saved it.
 	}
 	err := outlastStore(c.Store, s.Leaving, func(ctx context.Context) error {
 		sound, stillSound := s.Judge()

@@ -25,6 +25,7 @@ func TestTheStoreIsGivenAMinuteOfFailuresHoweverLongATryTakes(t *testing.T) {
 		"a long transfer that's cut": {time.Hour, io.ErrUnexpectedEOF, 1, nil, time.Hour, time.Hour + time.Second},
 		"a store that hangs":         {store.Silence, store.ErrSilent, 1000, store.ErrSilent, time.Minute, 61 * time.Second},
 		"a store that refuses":       {0, io.ErrClosedPipe, 1000, io.ErrClosedPipe, time.Minute, 65 * time.Second},
+		"a damaged checkpoint":       {0, store.ErrDamaged, 1000, store.ErrDamaged, 0, 0},
 		"a later attempt":            {0, store.ErrSuperseded, 1000, store.ErrSuperseded, 0, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -71,8 +71,38 @@ func splitFileFlag(flag string) (local, to string) {
 	return local, to
 }
 
-func (c *jobSubmitCmd) inputs() ([]input, error) {
-	inputs, err := c.files(c.File)
+// isIndexed reports whether the LOCAL of a --file has indexMark in it.
+func isIndexed(flag string) bool {
+	local, _ := splitFileFlag(flag)
+	_, missing := os.Stat(local) // Then the colon may be a part of the name.
+	return strings.Contains(local, indexMark) || missing != nil && local != "-" && strings.Contains(flag, indexMark)
+}
+
+// jobInputs is the inputs that all of a job's tasks get, and those that each has of its own.
+type jobInputs struct {
+	common []input
+	own    ownInputs // Nil if there are none.
+}
+
+// ownInputs parses flags anew for each task, since what one means depends on the file that it names.
+type ownInputs func(index int) ([]input, error)
+
+func (c *jobSubmitCmd) ownInputs() ownInputs {
+	flags := slices.DeleteFunc(slices.Clone(c.File), func(flag string) bool { return !isIndexed(flag) })
+	if len(flags) == 0 {
+		return nil
+	}
+	return func(index int) ([]input, error) {
+		filled := make([]string, len(flags))
+		for i, flag := range flags {
+			filled[i] = strings.ReplaceAll(flag, indexMark, strconv.Itoa(index))
+		}
+		return c.files(filled)
+	}
+}
+
+func (c *jobSubmitCmd) inputs() (*jobInputs, error) {
+	inputs, err := c.files(slices.DeleteFunc(slices.Clone(c.File), isIndexed))
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +112,7 @@ func (c *jobSubmitCmd) inputs() ([]input, error) {
 	if piped := countPiped(inputs); piped > 1 || piped == 1 && c.Tasks != nil && *c.Tasks == "-" {
 		return nil, errors.New("only one of --tasks, --stdin and --file can be standard input")
 	}
-	return inputs, nil
+	return &jobInputs{inputs, c.ownInputs()}, nil
 }
 
 // countPiped returns how many of inputs are read from standard input.
@@ -152,27 +182,19 @@ func moveToStore(up *uploader, files []*v1.File, excess int, why string) error {
 }
 
 // addInputs puts the files that all tasks share in the job's spec, and the others in each task. Only what does not fit there goes to the store.
-func addInputs(ctx context.Context, up *uploader, m *pb.SubmitJobRequest, inputs []input) error {
-	var common, own []input
-	for _, in := range inputs {
-		if strings.Contains(in.local, indexMark) {
-			own = append(own, in)
-		} else {
-			common = append(common, in)
-		}
-	}
-	if err := addShared(ctx, up, m.GetSpec(), inAJob, common); err != nil {
+func addInputs(ctx context.Context, up *uploader, m *pb.SubmitJobRequest, inputs *jobInputs) error {
+	if err := addShared(ctx, up, m.GetSpec(), inAJob, inputs.common); err != nil {
 		return err
 	}
-	if len(own) > 0 {
-		if err := addOwn(ctx, up, m, own); err != nil {
+	if inputs.own != nil {
+		if err := addOwn(ctx, up, m, inputs.own); err != nil {
 			return err
 		}
 	}
 	return up.wait(ctx)
 }
 
-func addOwn(ctx context.Context, up *uploader, m *pb.SubmitJobRequest, own []input) error {
+func addOwn(ctx context.Context, up *uploader, m *pb.SubmitJobRequest, own ownInputs) error {
 	shared, _ := distinctPaths(m.GetSpec().GetFiles(), nil) // They have passed.
 	if int(m.GetArray())+len(m.GetTasks()) > entries.MaxList {
 		return fmt.Errorf("a job whose tasks have files of their own has at most %d", entries.MaxList)
@@ -205,10 +227,12 @@ func addOwn(ctx context.Context, up *uploader, m *pb.SubmitJobRequest, own []inp
 	return nil
 }
 
-func addToTask(ctx context.Context, up *uploader, task *pb.JobTask, index int, own []input, room int) error {
-	for _, in := range own {
-		at := strconv.Itoa(index)
-		in.local, in.path = strings.ReplaceAll(in.local, indexMark, at), strings.ReplaceAll(in.path, indexMark, at)
+func addToTask(ctx context.Context, up *uploader, task *pb.JobTask, index int, own ownInputs, room int) error {
+	inputs, err := own(index)
+	if err != nil {
+		return err
+	}
+	for _, in := range inputs {
 		if err := in.readInto(ctx, up, &task.Files, &task.Stdin); err != nil {
 			return err
 		}
@@ -266,6 +290,8 @@ func (in input) read(f *os.File, up *uploader) (*v1.File, error) {
 		packed := pipeFrom(func(to io.Writer) error { return packFolder(to, in.local) })
 		defer packed.Close()
 		content = packed
+	} else if info.Mode().IsRegular() {
+		content = steadyFile{f, info}
 	}
 	head, err := io.ReadAll(io.LimitReader(content, apipb.MaxSpecBytes+1))
 	if err != nil || len(head) <= apipb.MaxSpecBytes {
@@ -281,6 +307,20 @@ func (in input) read(f *os.File, up *uploader) (*v1.File, error) {
 	}
 	file.Chunks, err = up.add(io.MultiReader(bytes.NewReader(head), content), why)
 	return file, err
+}
+
+// steadyFile is a regular file whose end is an error if it has changed since it was opened.
+type steadyFile struct {
+	file   *os.File
+	opened os.FileInfo
+}
+
+func (f steadyFile) Read(b []byte) (int, error) {
+	n, err := f.file.Read(b)
+	if errors.Is(err, io.EOF) {
+		err = cmp.Or(archive.CheckUnchanged(f.file, f.file.Name(), f.opened.Size(), f.opened.ModTime()), err)
+	}
+	return n, err
 }
 
 func packFolder(to io.Writer, dir string) error {

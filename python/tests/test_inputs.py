@@ -1,6 +1,8 @@
 """What a call sends, and over what kind of link."""
 
+import os
 import socket
+import tempfile
 import threading
 import time
 import unittest
@@ -13,7 +15,7 @@ from unittest import mock
 import rig
 
 import sublet
-from sublet import _transport
+from sublet import _transport, _upload
 from sublet._records import JSON
 
 
@@ -117,3 +119,25 @@ class Inputs(unittest.TestCase):
             sublet.Client(f"127.0.0.1:{link.getsockname()[1]}", rig.CERTS["ads"], patience=0) as client,
         ):
             self.assertEqual(client.submit(["work"], tasks=tasks, cpu=1000).tasks, len(tasks))
+
+
+class Changes(unittest.TestCase):
+    def upload(self, source: str, length: int) -> None:
+        """Rewrites a file of 20 MiB in place, to some length, when its first chunk has been read."""
+        with tempfile.TemporaryDirectory() as folder:
+            table = Path(folder, "table")
+            table.write_bytes(bytes(20 << 20))
+            os.utime(table, (0, 0))
+
+            def call(_method: str, _request: JSON) -> JSON:
+                if table.stat().st_mtime == 0:
+                    table.write_bytes(b"x" * length)
+                return {"stored": True}
+
+            _upload.Uploader(call, "ads").read("files", Path(folder, source))
+
+    def test_a_file_that_changes_during_its_upload_is_refused(self) -> None:
+        for source in "table", ".":
+            for length in 10 << 20, 20 << 20, 21 << 20:
+                with self.subTest(source=source, length=length), self.assertRaisesRegex(sublet.InvalidArgument, "table has changed"):
+                    self.upload(source, length)

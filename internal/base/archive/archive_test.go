@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"sublet.example/sublet/grant"
 )
@@ -108,5 +109,35 @@ func TestAFileThatShrinksFailsThePackByName(t *testing.T) {
 	check(t, err, root.WriteFile("table", nil, 0o600))
 	if err := listed.Pack(io.Discard); err == nil || !strings.Contains(err.Error(), "table has changed") {
 		t.Error(err)
+	}
+}
+
+func TestAFileThatIsReplacedOrRewrittenFailsThePack(t *testing.T) {
+	then := time.Unix(1e9, 0)
+	for name, change := range map[string]func(*os.Root) error{
+		"replaced by a longer one": func(r *os.Root) error {
+			return errors.Join(r.WriteFile("new", []byte("steps=25000"), 0o600), r.Chtimes("new", then, then), r.Rename("new", "settings"))
+		},
+		"rewritten at its length": func(r *os.Root) error { return r.WriteFile("settings", []byte("steps=25"), 0o600) },
+	} {
+		root, err := os.OpenRoot(t.TempDir())
+		check(t, err)
+		check(t, root.WriteFile("settings", []byte("steps=10"), 0o600), root.Chtimes("settings", then, then))
+		listed, err := List(Folder{root}, Options{Limit: grant.MiB})
+		check(t, err, change(root))
+		if err := listed.Pack(io.Discard); err == nil || !strings.Contains(err.Error(), "settings has changed") {
+			t.Errorf("%s: %v", name, err)
+		}
+		check(t, root.Close())
+	}
+}
+
+func TestAnArchiveThatEndsBetweenEntriesIsCutShort(t *testing.T) {
+	root, err := os.OpenRoot(t.TempDir())
+	var packed bytes.Buffer
+	check(t, err, tar.NewWriter(&packed).WriteHeader(&tar.Header{Name: "first"}))
+	defer root.Close()
+	if err := Unpack(root, &packed, Caller); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -87,6 +88,7 @@ type Listing struct {
 	size    counter              // Of the archive.
 	left    int64                // Of the limit.
 	named   map[[2]uint64]string // The first name of each device's inode that has several.
+	lengths map[string]int64     // Of the files that are in pieces.
 	top     fs.FileInfo
 }
 
@@ -96,7 +98,7 @@ func List(tree Tree, options Options) (*Listing, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Listing{tree: tree, sparse: options.Sparse, top: top, size: 2 * tarBlock, left: int64(options.Limit), named: map[[2]uint64]string{}}
+	l := &Listing{tree: tree, sparse: options.Sparse, top: top, size: 2 * tarBlock, left: int64(options.Limit), named: map[[2]uint64]string{}, lengths: map[string]int64{}}
 	for dirs := []string{"."}; len(dirs) > 0; dirs = dirs[1:] {
 		infos, err := tree.ReadDir(dirs[0])
 		if err != nil {
@@ -199,6 +201,7 @@ func (l *Listing) addPieces(whole tar.Header) error {
 		return err
 	}
 	defer f.Close()
+	l.lengths[whole.Name] = whole.Size
 	piece := func(from, to int64) error {
 		h := whole
 		h.Size, h.PAXRecords = to-from, map[string]string{offsetKey: strconv.FormatInt(from, 10)}
@@ -222,7 +225,7 @@ func offsetOf(h *tar.Header) (int64, error) {
 	return strconv.ParseInt(cmp.Or(h.PAXRecords[offsetKey], "0"), 10, 64)
 }
 
-// Pack writes the archive. It fails if a file has shrunk since it was listed.
+// Pack writes the archive. It fails if a file has changed since it was listed.
 func (l *Listing) Pack(to io.Writer) error {
 	buffered, buffer := bufio.NewWriterSize(to, bufferSize), make([]byte, bufferSize)
 	w := tar.NewWriter(buffered)
@@ -239,12 +242,24 @@ func (l *Listing) Pack(to io.Writer) error {
 			return err
 		}
 		n, err := io.CopyBuffer(w, io.NewSectionReader(f, offset, h.Size), buffer)
-		if err := cmp.Or(err, f.Close()); err != nil {
-			return err
+		if err == nil && n < h.Size {
+			err = errChanged(h.Name)
 		}
-		if n < h.Size {
-			return fmt.Errorf("%s has changed while it was read", h.Name)
+		if err := cmp.Or(err, CheckUnchanged(f, h.Name, cmp.Or(l.lengths[h.Name], h.Size), h.ModTime), f.Close()); err != nil {
+			return err
 		}
 	}
 	return errors.Join(w.Close(), buffered.Flush())
 }
+
+// CheckUnchanged follows the read of a file, and takes its size and time from before that. If either differs now, the bytes that
+// were read may be a mix that the file never held.
+func CheckUnchanged(f *os.File, name string, size int64, modified time.Time) error {
+	now, err := f.Stat()
+	if err == nil && (now.Size() != size || !now.ModTime().Equal(modified)) {
+		return errChanged(name)
+	}
+	return err
+}
+
+func errChanged(name string) error { return fmt.Errorf("%s has changed while it was read", name) }

@@ -48,13 +48,14 @@ class Uploader:
                 sink.write(source[at : at + _CHUNK])
         elif os.path.isdir(source):
             file["archive"] = True
-            _pack(source, sink)
+            _pack(field, source, sink)
         else:
             with open(source, "rb") as content:
                 status = os.fstat(content.fileno())
                 sink.check_size(status.st_size)
                 file["mode"] = 0o755 if status.st_mode & 0o100 else 0o644
                 shutil.copyfileobj(content, sink, _CHUNK)
+                _check_unchanged(field, content, status.st_size, status.st_mtime)
         return file | sink.finish()
 
     def send(self, field: str, data: bytes) -> str:
@@ -160,11 +161,34 @@ class _Sink:
         return {"chunks": self._chunks}
 
 
-def _pack(folder: os.PathLike[str], sink: _Sink) -> None:
-    def kept(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
-        entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
-        return None if entry.isdev() else entry
+def _check_unchanged(field: str, content: IO[bytes], size: int, modified: float) -> None:
+    """Follows the read of a file. If its size or time is not as before that, the bytes may be a mix that it never held."""
+    now = os.fstat(content.fileno())
+    if (now.st_size, now.st_mtime) != (size, modified):
+        raise InvalidArgument(f"{field}: {content.name} has changed while it was read")
+
+
+def _pack(field: str, folder: os.PathLike[str], sink: _Sink) -> None:
+    def add_entries(beneath: str) -> None:
+        for name in sorted(os.listdir(os.path.join(folder, beneath))):
+            path = os.path.join(folder, beneath, name)
+            entry = cast(tarfile.TarInfo | None, archive.gettarinfo(path, os.path.join(beneath, name)))  # None is a socket.
+            if entry is None or entry.isdev():
+                continue
+            entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
+            if entry.isreg():
+                add_file(entry, path)
+            else:
+                archive.addfile(entry)
+            if entry.isdir():
+                add_entries(entry.name)
+
+    def add_file(entry: tarfile.TarInfo, path: str) -> None:
+        with open(path, "rb") as content:
+            try:
+                archive.addfile(entry, content)
+            finally:  # One that has shrunk fails that call, which does not name it.
+                _check_unchanged(field, content, entry.size, entry.mtime)
 
     with tarfile.TarFile(mode="w", fileobj=cast(IO[bytes], sink)) as archive:
-        for name in sorted(os.listdir(folder)):
-            archive.add(os.path.join(folder, name), name, filter=kept)
+        add_entries("")

@@ -5,6 +5,7 @@ import (
 	_ "crypto/sha256" // The parser accepts only digests whose hash is linked.
 	_ "crypto/sha512"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -56,6 +57,10 @@ func checkImage(name string) error {
 	return nil
 }
 
+// shellOnlyClass finds brackets that mean one thing to a shell, and another to [path.Match]. It skips what comes before them: plain and
+// escaped characters, and whole classes.
+var shellOnlyClass = regexp.MustCompile(`^([^\\[]|\\.|\[([^\\\]]|\\.)*\])*\[(!|([^\\\]]|\\.)*\[[:=.][^\]]+[:=.]\])`)
+
 // outputProblem says why a task could never leave the file that is meant by a name, or nothing.
 func outputProblem(s *container.Spec, name string) string {
 	folder, last := path.Split(name)
@@ -71,6 +76,8 @@ func outputProblem(s *container.Spec, name string) string {
 		return "may be a glob only in its last part, and with no **; a folder that matches is taken whole"
 	case container.IsArchive(name) && malformed != nil:
 		return "is a malformed glob"
+	case container.IsArchive(name) && shellOnlyClass.MatchString(last):
+		return "has [!...] or a class such as [:digit:], which a glob here does not know; write [^...] or a range such as [0-9]"
 	case slices.ContainsFunc(strings.Split(name, "/"), func(part string) bool { return len(part) > maxFileName }):
 		return "has a part that is too long for a file's name"
 	case s.Image == "" && !bareCommandKeeps(s, folder+cmp.Or(last, "*")):

@@ -44,3 +44,15 @@ func TestWorkThatCanNeverSucceedIsRefusedWithoutBeingQuoted(t *testing.T) {
 		}
 	}
 }
+
+func TestAGlobThatAShellWouldReadOtherwiseIsRefused(t *testing.T) {
+	for glob, refused := range map[string]bool{
+		"part-[!0]*": true, "[a-c][!0]?": true, "*[[:digit:]]": true, "*[^a[:upper:]]": true,
+		"part-[^0]*": false, `\[!0]*`: false, "[0!]*": false, "[[!]*": false, "[!0]": false, "[a]*[:]": false,
+	} {
+		err := CheckSubmission(&container.Spec{Command: []string{"true"}, Outputs: []string{glob}, PackOutputs: true, Request: grant.Resources{CPU: 1, Memory: 1}})
+		if (err != nil) != refused {
+			t.Errorf("%s: %v", glob, err)
+		}
+	}
+}

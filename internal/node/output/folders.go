@@ -3,10 +3,13 @@
 package output
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	securejoin "github.com/cyphar/filepath-securejoin"
 
@@ -31,20 +34,26 @@ func keepArchive(left *remains, probe, name, as string, limit grant.Bytes) error
 	if err != nil {
 		return blamed(err)
 	}
-	tree := subtree{left, top}
+	tree := subtree{left, top, map[string]string{}}
 	if info, err := tree.Lstat("."); err != nil {
 		return blamed(err)
 	} else if !info.IsDir() {
 		return unkeepableError{errors.New("it is not a folder")}
 	}
 	_, takes := container.SplitArchive(name)
+	isGlob := !strings.HasSuffix(name, "/")
+	if isGlob {
+		if err := tree.followLinks(takes); err != nil {
+			return err
+		}
+	}
 	listed, err := archive.List(tree, archive.Options{Limit: limit, Match: takes})
 	switch {
 	case errors.Is(err, archive.ErrTooLarge):
 		return unkeepableError{errors.New("it holds more than the scratch space that the node allows")}
 	case err != nil:
 		return blamed(err)
-	case listed.Empty() && name[len(name)-1] != '/':
+	case listed.Empty() && isGlob:
 		return errMissing
 	}
 	return writeAs(as, listed.Pack)
@@ -54,10 +63,55 @@ func keepArchive(left *remains, probe, name, as string, limit grant.Bytes) error
 type subtree struct {
 	left *remains
 	top  string
+	// followed has where some links in the top folder lead. The tree shows that in their place.
+	followed map[string]string
+}
+
+// path returns the container's path for a name in the tree.
+func (t subtree) path(name string) string {
+	first, rest, _ := strings.Cut(name, "/")
+	return filepath.Join(cmp.Or(t.followed[first], filepath.Join(t.top, first)), rest)
+}
+
+// followLinks does so for those that a glob takes, as if each had been named in full. One that names another match stays a link.
+func (t subtree) followLinks(takes func(name string) bool) error {
+	infos, err := t.ReadDir(".")
+	if err != nil {
+		return blamed(err)
+	}
+	for _, info := range infos {
+		name := info.Name()
+		if info.Mode().Type() != fs.ModeSymlink || !takes(name) {
+			continue
+		}
+		switch target, err := t.follow(name); {
+		case errors.Is(err, errMissing):
+			return unkeepableError{fmt.Errorf("%s is a link to nothing", name)}
+		case err != nil:
+			return fmt.Errorf("%s: %w", name, err)
+		case !strings.Contains(target, "/") && target != "." && target != ".." && takes(target):
+			delete(t.followed, name)
+		}
+	}
+	return nil
+}
+
+func (t subtree) follow(link string) (target string, err error) {
+	if target, err = t.Readlink(link); err != nil {
+		return "", err
+	}
+	if t.followed[link], err = securejoin.SecureJoinVFS("/", filepath.Join(t.top, link), t.left); err != nil {
+		return "", blamed(err)
+	}
+	info, err := t.Lstat(link)
+	if err == nil && !info.IsDir() && !info.Mode().IsRegular() {
+		return "", unkeepableError{errors.New("it leads to no regular file or folder")}
+	}
+	return target, blamed(err)
 }
 
 func at[T any](t subtree, name string, call func(string) (T, error)) (none T, _ error) {
-	path, err := t.left.locate(filepath.Join(t.top, name))
+	path, err := t.left.locate(t.path(name))
 	if err != nil {
 		return none, err
 	}
@@ -70,7 +124,7 @@ func (t subtree) Open(name string) (*os.File, error)     { return at(t, name, os
 
 // ReadDir merges an image's layers, as the command saw them.
 func (t subtree) ReadDir(name string) (infos []fs.FileInfo, _ error) {
-	layers, err := t.left.stack(filepath.Join(t.top, name))
+	layers, err := t.left.stack(t.path(name))
 	if err != nil {
 		return nil, err
 	}

@@ -59,34 +59,39 @@ func copies(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return strings.Contains(name, ".") })
 }
 
-// HasChunk reports whether there is a copy that is not retired.
-func (s *Store) HasChunk(ctx context.Context, at ChunkPlace) (bool, error) {
+// HasChunk reports whether there is a copy that is not retired. A scheduler's calls take the id that the brokers name, if they have yet.
+func (s *Store) HasChunk(ctx context.Context, storeID string, at ChunkPlace) (bool, error) {
 	names, err := s.bucket.List(ctx, string(at))
-	return slices.ContainsFunc(copies(names), func(name string) bool { return !slices.Contains(names, name+retiredMark) }), err
+	has := slices.ContainsFunc(copies(names), func(name string) bool { return !slices.Contains(names, name+retiredMark) })
+	if has && err == nil && storeID != "" {
+		err = s.checkID(ctx, storeID)
+	}
+	return has && err == nil, err
 }
 
-// PutChunk adds a copy. A folder takes it only if it has the id that the brokers name.
+// PutChunk adds a copy, if the store has that id. Only a folder must wait to hear of one, since its mount may have failed.
 func (s *Store) PutChunk(ctx context.Context, storeID string, at ChunkPlace, content []byte) error {
-	if err := s.checkMounted(ctx, storeID); err != nil {
+	name := at.object(rand.Text())
+	if s.folder == "" && storeID == "" {
+		return s.putBytes(ctx, name, content)
+	}
+	if err := s.checkID(ctx, storeID); err != nil {
 		return err
 	}
-	if err := s.putBytes(ctx, at.object(rand.Text()), content); err != nil {
+	if err := s.putBytes(ctx, name, content); err != nil {
 		return err
 	}
-	return s.checkMounted(ctx, storeID)
+	return s.checkID(ctx, storeID)
 }
 
-// checkMounted is verify for a scheduler, which must make no id.
-func (s *Store) checkMounted(ctx context.Context, want string) error {
-	if s.folder == "" {
-		return nil
-	}
+// checkID is verify for a scheduler, which must make no id.
+func (s *Store) checkID(ctx context.Context, want string) error {
 	if want == "" {
 		return fmt.Errorf("no broker has found %s, which the first agent writes; do the brokers and agents have this store too?", idName)
 	}
 	id, err := s.ID(ctx)
 	if err == nil && id != want {
-		return errAnotherStore(id, want)
+		return s.errAnotherStore(id, want)
 	}
 	return err
 }
@@ -133,8 +138,12 @@ func (s *Store) readCopy(ctx context.Context, at ChunkPlace, name string, conten
 	return errUnsteady
 }
 
-// RetireChunk retires the copies that there are now, and returns the call that deletes just those.
-func (s *Store) RetireChunk(ctx context.Context, at ChunkPlace) (remove func() error, _ error) {
+// RetireChunk retires the copies that there are now, and returns the call that deletes just those. It touches no store but the
+// one with that id: another cluster's may have a pool of the same name.
+func (s *Store) RetireChunk(ctx context.Context, storeID string, at ChunkPlace) (remove func() error, _ error) {
+	if err := s.checkID(ctx, storeID); err != nil {
+		return nil, err
+	}
 	names, err := s.bucket.List(ctx, string(at))
 	if err != nil {
 		return nil, err

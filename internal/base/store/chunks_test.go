@@ -25,3 +25,14 @@ func TestASchedulerPutsChunksOnlyInAFolderThatTheBrokersAccept(t *testing.T) {
 		}
 	}
 }
+
+func TestASchedulerUsesNoOtherClustersBucket(t *testing.T) {
+	m, content := new(memory), []byte("input")
+	m.objects.Store(idName, []byte("theirs"))
+	s, at := New(m), PlaceOf("default", "ads", container.ChunkOf(content))
+	check(t, s.PutChunk(t.Context(), "theirs", at, content))
+	has, err := s.HasChunk(t.Context(), "ours", at)
+	if put := s.PutChunk(t.Context(), "ours", at, content); has || err == nil || put == nil || len(m.names()) != 2 {
+		t.Errorf("it has the chunk: %t, %v. An upload gave %v, and left %v", has, err, put, m.names())
+	}
+}

@@ -46,7 +46,7 @@ func (f *Follower) Look(ctx context.Context, kept string) (none link.StoreSeen, 
 		f.foundIn[id] = before
 		return link.StoreSeen{ID: id}, nil
 	case !os.SameFile(before, f.foundIn[kept]):
-		return none, errAnotherStore(id, kept)
+		return none, f.store.errAnotherStore(id, kept)
 	case id == "":
 		return none, nil
 	}

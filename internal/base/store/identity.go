@@ -35,7 +35,10 @@ func (s *Store) Expect(seen link.StoreSeen) {
 	}
 }
 
-func errAnotherStore(found, want string) error {
+func (s *Store) errAnotherStore(found, want string) error {
+	if s.folder == "" {
+		return fmt.Errorf("%s is %q there, and the cluster's store has %q; is --store the same as the brokers'?", idName, found, want)
+	}
 	return fmt.Errorf("%s is %q there, and the cluster's store has %q; has a mount failed? A folder that really replaces that store needs its id in that file", idName, found, want)
 }
 
@@ -53,7 +56,7 @@ func (s *Store) verify(ctx context.Context) error {
 	case want.ID == "":
 		return fmt.Errorf("its broker has yet to find %s there. In a new store that takes a second; if it lasts, a mount has failed", idName)
 	default:
-		return errAnotherStore(id, want.ID)
+		return s.errAnotherStore(id, want.ID)
 	}
 }
 

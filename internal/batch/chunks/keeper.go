@@ -132,7 +132,7 @@ func (k *Keeper) Has(ctx context.Context, team string, chunk container.Chunk) (b
 	}
 	at := store.PlaceOf(k.pool, team, chunk)
 	release := k.hold(at)
-	has, err := s.HasChunk(ctx, at)
+	has, err := s.HasChunk(ctx, k.expected(), at)
 	release(has)
 	return has, err
 }
@@ -218,7 +218,7 @@ func (k *Keeper) unused(places []store.ChunkPlace, named map[container.Chunk]boo
 }
 
 func (k *Keeper) delete(ctx context.Context, s *store.Store, at store.ChunkPlace) error {
-	remove, err := s.RetireChunk(ctx, at)
+	remove, err := s.RetireChunk(ctx, k.expected(), at)
 	if err != nil {
 		return err
 	}

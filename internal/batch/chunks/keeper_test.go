@@ -137,3 +137,15 @@ func TestASweepDeletesNothingThatASubmissionCountsOn(t *testing.T) {
 		})
 	}
 }
+
+func TestASweepDeletesNothingOfAnotherCluster(t *testing.T) {
+	for _, id := range []string{"", "another"} {
+		lead(t, func(l *leader) {
+			stranger := &leader{t: l.t, confirms: l.confirms}
+			stranger.Keeper = NewKeeper(l.open, "pool", stranger)
+			stranger.Expect(id)
+			stranger.sweepFor(2 * Grace)
+			l.wantRead("after the sweeps of a scheduler that expects the id '"+id+"'", nil)
+		})
+	}
+}

@@ -256,7 +256,7 @@ func keepsChunks(t *testing.T, s *store.Store) {
 	if err != nil || !slices.Equal(listed, []store.ChunkPlace{at}) || !bytes.Equal(got.Bytes(), want) {
 		t.Errorf("it lists %v (%v), and gave %d bytes", listed, err, got.Len())
 	}
-	remove, err := s.RetireChunk(ctx, at)
+	remove, err := s.RetireChunk(ctx, id, at)
 	check(t, err)
 	check(t, remove())
 	if err := s.ReadChunk(ctx, at, &got); !errors.Is(err, store.ErrNoChunk) {

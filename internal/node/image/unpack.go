@@ -29,12 +29,12 @@ import (
 
 // containerd's own Unpack commits each layer's snapshot without a sync. If a write then fails, the layer has zeros in it, and the
 // kernel says so only once. So a layer is committed here only after it is on the disk, and under a name of Sublet's own. A snapshot
-// that anything else has unpacked, such as `ctr import` or Sublet 0.3.0, is never used.
+// that anything else has unpacked, such as `ctr import` or an earlier release, is never used. Those of 0.4.0 begin "synced-", and may lack files.
 
 // snapshotNames returns the name of each layer's snapshot, from the bottom.
 func snapshotNames(diffs []digest.Digest) (names []string) {
 	for _, chain := range identity.ChainIDs(slices.Clone(diffs)) {
-		names = append(names, "synced-"+chain.String())
+		names = append(names, "synced2-"+chain.String())
 	}
 	return names
 }

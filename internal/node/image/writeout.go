@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,7 +21,8 @@ func awaitWrites(fd int) error {
 // What containerd unpacks stays cached at its own cost, where no limit of batch's reaches. Once batch has read such pages, the
 // kubelet takes them for used memory, and killing batch would not free them. Pages that batch has to read in are charged to it.
 //
-// A syncfs would wait for the services' writes too, and an fsync of each file takes ten times as long as this.
+// sync_file_range writes no metadata, and links and whiteouts can't be opened for an fsync. So only syncfs is sure to keep all of a
+// layer on every file system, though it also waits for what the services have written to that one.
 func (s *Store) writeOut(ctx context.Context, dir string) error {
 	err := eachFile(ctx, dir, func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
 	if err != nil {
@@ -37,21 +37,16 @@ func (s *Store) writeOut(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	return commitJournal(filepath.Dir(dir))
+	return syncFileSystem(dir)
 }
 
-// commitJournal makes all earlier changes of metadata outlast a loss of power. ext4 and XFS log them in order, so it is enough
-// to sync one more, which is made to a folder that no container sees.
-func commitJournal(dir string) error {
+func syncFileSystem(dir string) error {
 	folder, err := os.Open(dir)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	if err := os.Chtimes(dir, time.Time{}, time.Now()); err != nil {
-		return err
-	}
-	return folder.Sync()
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(folder.Fd())))
 }
 
 func eachFile(ctx context.Context, dir string, do func(fd int) error) error {

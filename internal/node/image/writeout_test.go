@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -178,5 +179,33 @@ func TestALayerThatContainerdUnpackedByItselfIsNotTrustedOrKept(t *testing.T) {
 	}
 	if kept, err := img.IsUnpacked(t.Context(), snapshotter); kept || err != nil {
 		t.Error("the other copy still takes room", err)
+	}
+}
+
+// A copy of a loop device's file has just what reached the device, as a disk has after a loss of power.
+func TestALayerOutlastsALossOfPowerOnAnyFileSystem(t *testing.T) {
+	for _, mkfs := range []string{"mkfs.btrfs", "mkfs.ext4", "mkfs.ext4 -O ^has_journal"} {
+		t.Run(mkfs, func(t *testing.T) {
+			top := t.TempDir()
+			sh := func(script string) (string, error) {
+				cmd := exec.CommandContext(t.Context(), "sh", "-ec", "PATH=$PATH:/usr/sbin; "+script)
+				cmd.Dir = top
+				said, err := cmd.CombinedOutput()
+				return string(said), err
+			}
+			if said, err := sh("truncate -s 256M disk; mkdir on; " + mkfs + " -q disk; mount -o loop disk on"); err != nil {
+				t.Skipf("this test needs root, %s and a loop device: %s", mkfs, said)
+			}
+			t.Cleanup(func() { _ = unix.Unmount(filepath.Join(top, "on"), unix.MNT_DETACH) })
+			if said, err := sh("mkdir -p on/layer/fs/data; sync -f on; cd on/layer/fs/data; for i in $(seq 100); do echo $i >$i; done; ln -s 1 link"); err != nil {
+				t.Fatal(said, err)
+			}
+			if err := (&Store{awaitWrites: awaitWrites}).writeOut(t.Context(), filepath.Join(top, "on/layer/fs")); err != nil {
+				t.Fatal(err)
+			}
+			if lines, err := sh("cp disk after; umount -l on; mount -o loop after on; cat on/layer/fs/data/* | wc -l"); lines != "101\n" {
+				t.Errorf("of 101 lines, the layer has %s: %v", lines, err)
+			}
+		})
 	}
 }

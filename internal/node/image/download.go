@@ -130,6 +130,7 @@ func (d *download) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = c.Pull(ctx, d.Name, client.WithPullLabel(pulledLabel, d.Label), client.WithResolver(d.Hosts.resolver(ctx, ref, d.Login)))
-	return err
+	resolver := d.Hosts.resolver(ctx, ref, d.Login)
+	_, err = c.Pull(ctx, d.Name, client.WithPullLabel(pulledLabel, d.Label), client.WithResolver(resolver))
+	return resolver.explain(err)
 }

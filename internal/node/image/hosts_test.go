@@ -87,3 +87,39 @@ func TestARegistryThatSpeaksPlainHTTPSaysWhatToSet(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAMirrorsRefusalDoesNotMakeAnOutageOfTheRegistryFinal(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		part   string
+		mirror int
+		fail   func(http.ResponseWriter)
+	}{
+		"closed connections":    {"/manifests/", http.StatusNotFound, func(http.ResponseWriter) { panic(http.ErrAbortHandler) }},
+		"a mirror that forbids": {"/manifests/", http.StatusForbidden, func(http.ResponseWriter) { panic(http.ErrAbortHandler) }},
+		"no blobs":              {"/blobs/", http.StatusNotFound, func(w http.ResponseWriter) { w.WriteHeader(http.StatusServiceUnavailable) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			var tries atomic.Int64
+			mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+				if q.Method == http.MethodHead && strings.HasSuffix(q.URL.Path, "/manifests/1") {
+					tries.Add(1)
+				}
+				w.WriteHeader(c.mirror)
+			}))
+			defer mirror.Close()
+			r.on(func(w http.ResponseWriter, q *http.Request) bool {
+				down := tries.Load() == 1 && strings.Contains(q.URL.Path, c.part)
+				if down {
+					c.fail(w)
+				}
+				return down
+			})
+			s := r.withHosts(filepath.Dir(r.name), fmt.Sprintf("[host.%q]\n", mirror.URL))
+			r.expect(s, "a", good, true)
+			r.expect(s, "refused-by-both", nil, false)
+		})
+	}
+}

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/containerd/containerd/v2/core/remotes"
 	"github.com/containerd/containerd/v2/core/remotes/docker"
 	"github.com/containerd/containerd/v2/core/remotes/docker/config"
 	remoteerrors "github.com/containerd/containerd/v2/core/remotes/errors"
@@ -36,7 +35,7 @@ const (
 )
 
 // resolver gives a login only to the registry that the image names, never to a mirror.
-func (h Hosts) resolver(ctx context.Context, ref reference.Named, login *container.Login) remotes.Resolver {
+func (h Hosts) resolver(ctx context.Context, ref reference.Named, login *container.Login) *resolver {
 	registry, _ := docker.DefaultHost(reference.Domain(ref)) // It returns no error.
 	credentials := func(host string) (user, password string, err error) {
 		if login == nil || host != registry {
@@ -45,7 +44,7 @@ func (h Hosts) resolver(ctx context.Context, ref reference.Named, login *contain
 		return login.User, login.Password, nil
 	}
 	hosts := config.ConfigureHosts(ctx, config.HostOptions{HostDir: config.HostDirFromRoot(string(h)), Credentials: credentials})
-	return docker.NewResolver(docker.ResolverOptions{Hosts: hosts})
+	return newResolver(hosts)
 }
 
 // resolve asks the registry which build a name stands for now.
@@ -55,9 +54,10 @@ func (h Hosts) resolve(ctx context.Context, ref reference.Named, login *containe
 	}
 	ctx, cancel := context.WithTimeout(ctx, stallAfter)
 	defer cancel()
-	_, newest, err := h.resolver(ctx, ref, login).Resolve(ctx, ref.String())
+	resolver := h.resolver(ctx, ref, login)
+	_, newest, err := resolver.Resolve(ctx, ref.String())
 	if err != nil {
-		return "", registryError{discreetError{err, login}}
+		return "", registryError{discreetError{resolver.explain(err), login}}
 	}
 	return newest.Digest, nil
 }
@@ -113,6 +113,9 @@ func mayPass(err error) bool {
 		return false
 	}
 	err = failed.error
+	if errors.Is(err, errHostDown) {
+		return true
+	}
 	if reply, ok := errors.AsType[remoteerrors.ErrUnexpectedStatus](err); ok {
 		code := reply.StatusCode
 		return code >= http.StatusInternalServerError || code == http.StatusTooManyRequests || code == http.StatusRequestTimeout
@@ -121,7 +124,8 @@ func mayPass(err error) bool {
 		return !lookup.IsNotFound
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return !untrusted && !errors.Is(err, docker.ErrInvalidAuthorization) && !errors.Is(err, http.ErrSchemeMismatch) &&
+	_, notTLS := errors.AsType[tls.RecordHeaderError](err) // A transport's form of ErrSchemeMismatch.
+	return !untrusted && !notTLS && !errors.Is(err, docker.ErrInvalidAuthorization) && !errors.Is(err, http.ErrSchemeMismatch) &&
 		!errdefs.IsNotFound(err) && !errdefs.IsNotImplemented(err) && !errdefs.IsInvalidArgument(err)
 }
 

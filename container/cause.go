@@ -24,7 +24,7 @@ const (
 
 	CauseMissingOutput    // BadOutput: it left no file for one of its spec's outputs.
 	CauseUnkeepableOutput // BadOutput: an output is not a file that can be kept, such as a folder.
-	CauseOutputStillOpen  // BadOutput: a process that it left behind still had an output open for writing.
+	CauseOutputStillOpen  // BadOutput: a process that it left behind was not done, or still had an output open for writing.
 	CauseQueueFull        // BadOutput: the cluster has no store, and the queue could not take the output.
 
 	CauseInputAbandoned // PastDeadline: the client that wrote its standard input went away before the end of that.

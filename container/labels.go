@@ -42,3 +42,10 @@ const (
 	LeftoversLabel  = ownLabels + "leftovers"
 	LeftoversKilled = "killed"
 )
+
+// A container whose label StdinLabel is StdinPipe reads its spec's Stdin from a pipe, and any other from a file. Each opening of
+// /dev/stdin starts a file anew, and only a file can be sought.
+const (
+	StdinLabel = ownLabels + "stdin"
+	StdinPipe  = "pipe"
+)

@@ -4,7 +4,9 @@ package cgroup
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +21,7 @@ const (
 	OwnLimit        // It killed in the group because the group passed its own cap.
 	FromAbove       // It killed in the group because an ancestor, or the machine, ran out.
 	Unexplained     // It killed in the group, and v1 has no record of why.
+	Uncounted       // Its count of kills could not be read.
 )
 
 // OOMWatch tells a group's own shortages from those of its ancestors. On v2 the kernel keeps that count. On v1 it
@@ -34,9 +37,13 @@ type OOMWatch struct {
 	heard uint64
 }
 
+// CountOOM returns a watch that holds no file. On v1 it can't explain a kill.
+func (g Group) CountOOM() *OOMWatch { return &OOMWatch{group: g, event: -1} }
+
 // WatchOOM starts watching g. Pass the watch of g's parent, or nil for a watch that only serves as a parent.
 func (g Group) WatchOOM(parent *OOMWatch) (*OOMWatch, error) {
-	w := &OOMWatch{group: g, parent: parent, before: parent.count(), event: -1}
+	w := g.CountOOM()
+	w.parent, w.before = parent, parent.count()
 	if g.V2 {
 		return w, nil
 	}
@@ -69,10 +76,13 @@ func (w *OOMWatch) count() uint64 {
 	return w.heard
 }
 
-// Outcome returns what has happened so far. What it can't read counts as no kill.
+// Outcome returns what has happened so far. Nothing has happened to a group that is not there.
 func (w *OOMWatch) Outcome() OOM {
 	g := w.group
-	if kills, _ := readKey(g.path(Memory, "memory.oom_control", "memory.events"), "oom_kill"); kills == 0 {
+	switch kills, err := readKey(g.path(Memory, "memory.oom_control", "memory.events"), "oom_kill"); {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return Uncounted
+	case kills == 0:
 		return NoOOM
 	}
 	var own int64

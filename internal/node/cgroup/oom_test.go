@@ -22,3 +22,13 @@ func TestAKillThatNobodyHeardIsNotBlamedOnAGroupWhoseCacheOnceFilledIt(t *testin
 		t.Errorf("the outcome is %d", got)
 	}
 }
+
+func TestACountOfKillsThatCannotBeReadIsNotZero(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.Symlink("memory.oom_control", filepath.Join(dir, "memory.oom_control")); err != nil {
+		t.Fatal(err)
+	}
+	if got := (Group{Dirs: map[Controller]string{Memory: dir}}).CountOOM().Outcome(); got != Uncounted {
+		t.Errorf("the outcome is %d", got)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -213,6 +214,7 @@ func (s *Store) view(ctx context.Context, c *client.Client, key string, ref refe
 	stop, _ := signal.ParseSignal(cfg.StopSignal) // Most images have none.
 	return &sandbox.Image{
 		Layers: layers, Entrypoint: cfg.Entrypoint, Cmd: cfg.Cmd, Env: cfg.Env, Dir: cfg.WorkingDir, User: cfg.User, Owners: ownersIn(top), StopSignal: max(0, stop),
+		Volumes: slices.Sorted(maps.Keys(cfg.Volumes)),
 	}, err
 }
 

@@ -91,7 +91,7 @@ open("up", "w").close()`
 }
 
 // Each of these has its minute, since it might still add to the output.
-func TestALeftoverFailsItsTaskOnlyIfItHasANamedOutputOpenForWriting(t *testing.T) {
+func TestALeftoverThatIsKilledFailsItsTaskUnlessItWasIdle(t *testing.T) {
 	r := open(t, newNode(t, 2))
 	const fifo, fed = "mkfifo pipe; ", " & exec >pipe; sleep 1000 & echo b; echo a"
 	const stillOpen = container.CauseOutputStillOpen
@@ -104,27 +104,38 @@ time.sleep(1000)`
 out = open("out", "w")
 threading.Thread(target=time.sleep, args=(1000,)).start()
 ctypes.CDLL(None).pthread_exit(None)`
+	const listens = `import socket, time
+s = socket.socket(socket.AF_UNIX)
+s.bind("socket")
+s.listen()
+`
 	python := func(program string) string { return "echo data >out; /usr/bin/python3 -c '" + program + "' &" }
 	stories := map[container.ID]struct {
 		script, output, listed string
 		cause                  container.Cause // Zero for an exit that stands.
 	}{
-		"filter":     {fifo + "{ sort pipe >sorted; cat sorted; } | cat" + fed, "", "sort", 0},
-		"unread":     {"seq 1000 | (sleep 1000) &", "", "sleep", 0},
-		"ticking":    {"while sleep 1; do echo tick; done &", "", "sh", 0},
-		"late":       {"(sleep 1000; echo late) &", "", "sleep", 0},
-		"quiet":      {"(sleep 1000; echo late >out)" + quietly + " : >out", "out", "sleep", 0},
+		"filter":     {fifo + "{ sort pipe >sorted; cat sorted; } | cat" + fed, "", "sleep", 0},
+		"unread":     {"seq 1000 | (sleep 1000; cat) &", "", "sleep", stillOpen},
+		"ticking":    {"while sleep 1; do echo tick; done &", "", "sh", stillOpen},
+		"late":       {"(sleep 1000; echo late) &", "", "sleep", stillOpen},
+		"quiet":      {"(sleep 1000; echo late >out)" + quietly + " : >out", "out", "sleep", stillOpen},
 		"served":     {daemon("sleep 1000") + "sleep 1000" + quietly, "", "sleep", 0},
-		"stream":     {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", "sleep", 0},
-		"stderr":     {"exec 3>&2; " + daemon("sleep 1000; echo late >&3"), "", "sleep", 0},
-		"session":    {"exec setsid sh -c '(sleep 1000; echo late >>out)" + quietly + " : >out'", "out", "sleep", 0},
+		"follower":   {": >log; tail -f log &", "", "tail", 0},
+		"server":     {python(listens + "s.accept()"), "out", "python3", 0},
+		"printing":   {python(listens + "while True: print(1, flush=True); time.sleep(1)"), "out", "python3", stillOpen},
+		"busy":       {python(listens + "while True: pass"), "out", "python3", stillOpen},
+		"beside":     {python(listens+"s.accept()") + " (sleep 1000; echo late) &", "out", "python3", stillOpen},
+		"asleep":     {python("import time; time.sleep(1000); print(1)"), "out", "python3", stillOpen},
+		"stream":     {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", "sleep", stillOpen},
+		"stderr":     {"exec 3>&2; " + daemon("sleep 1000; echo late >&3"), "", "sleep", stillOpen},
+		"session":    {"exec setsid sh -c '(sleep 1000; echo late >>out)" + quietly + " : >out'", "out", "sleep", stillOpen},
 		"unmade":     {daemon("sleep 1000; echo late >out"), "out", "sleep", container.CauseMissingOutput},
 		"reader":     {": >out; sleep 1000 3<out &", "out", "sleep", 0},
-		"private":    {python(fmt.Sprintf(mapped, unix.MAP_PRIVATE)), "out", "python3", 0},
+		"private":    {python(listens + fmt.Sprintf(mapped, unix.MAP_PRIVATE)), "out", "python3", 0},
 		"writer":     {"sleep 1000 >out &", "out", "sleep", stillOpen},
 		"last":       {"for i in 1 2 3 4 5 6 7 8; do sleep 1000 & done; sleep 1000 >out &", "out", "sleep", stillOpen},
 		"link":       {"ln -s /tmp/real out; exec 3>real; " + daemon("sleep 1000; echo late >&3"), "out", "sleep", stillOpen},
-		"shared":     {python(fmt.Sprintf(mapped, unix.MAP_SHARED)), "out", "python3", stillOpen},
+		"shared":     {python(listens + fmt.Sprintf(mapped, unix.MAP_SHARED)), "out", "python3", stillOpen},
 		"leaderless": {python(leaderless), "out", "python3", stillOpen},
 	}
 	for id, story := range stories {
@@ -145,7 +156,8 @@ ctypes.CDLL(None).pthread_exit(None)`
 		end := r.end(id)
 		right := end.Reason == container.Exited && end.ExitCode == 0
 		if story.cause != 0 {
-			right = end.Reason == container.BadOutput && end.Cause == story.cause && strings.Contains(end.Detail, "the output out")
+			named := slices.Contains([]container.ID{"unmade", "writer", "last", "link", "shared", "leaderless"}, id)
+			right = end.Reason == container.BadOutput && end.Cause == story.cause && strings.Contains(end.Detail, "the output out") == named
 		}
 		if waited := time.Duration(end.Usage.Ended-end.Usage.Started) * time.Millisecond; waited < 30*time.Second { // A daemon has 5 s.
 			t.Errorf("%s was ended after %v", id, waited)
@@ -155,6 +167,9 @@ ctypes.CDLL(None).pthread_exit(None)`
 		}
 	}
 	r.expectEnd("failed", container.Exited, 42)
+	if _, got := r.output("filter"); got != "a\nb\n" {
+		t.Errorf("the filter behind an idle leftover gave %q", got)
+	}
 }
 
 func TestADaemonThatIsKilledIsListedInTheEnd(t *testing.T) {

@@ -47,16 +47,10 @@ func TestALoneThreadThatFallsBehindItsMinShareGetsACoreToKeep(t *testing.T) {
 	}
 	r.start("thin", spinner(grant.Core))
 	r.hear("thin", "ready")
-	mayLeave := unix.Setrlimit(unix.RLIMIT_NICE, &unix.Rlimit{Cur: 20, Max: 20}) == nil
-	if policy := r.policy("thin"); (policy == unix.SCHED_IDLE) != mayLeave {
-		t.Errorf("it began with the policy %d", policy)
-	}
-	if !mayLeave { // The launcher left it the normal policy, which would make the check of that below empty.
-		threads, _ := r.Batch().Leaf("c-thin").Threads()
-		for _, thread := range threads {
-			if err := unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
-				t.Fatal(err)
-			}
+	threads, _ := r.Batch().Leaf("c-thin").Threads()
+	for _, thread := range threads { // As a program may do itself.
+		if err := unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
+			t.Fatal(err)
 		}
 	}
 	r.with(func() { r.limits.CPU = 0 })

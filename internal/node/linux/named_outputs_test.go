@@ -43,7 +43,7 @@ func TestAnOutputIsFoundThroughLinksAsTheCommandFindsIt(t *testing.T) {
 	n, shared := newNode(t, 1), newGatedStore(t)
 	close(shared.gate)
 	n.Containers.Store = shared
-	s := shell(`mkdir run; echo 1 >run/a; echo 2 >saved/b; ln -s $PWD/run latest; ln -s /tmp/saved best; ln -s /var/tmp/run/a var; ln -s ../../tmp/run/a run/up; ln -s gone dangling`)
+	s := shell(`mkdir run; echo 1 >run/a; echo 2 >saved/b; ln -s $PWD/run latest; ln -s /tmp/saved best; cp -r run /var/tmp; ln -s /var/tmp/run/a var; ln -s ../../tmp/run/a run/up; ln -s gone dangling`)
 	s.Checkpoint = "saved"
 	open(t, n).expectFiles("task", s, map[string]string{
 		"latest/a": "1\n", "best/b": "2\n", "var": "1\n", "latest/up": "1\n", "dangling": container.NotWritten, "run/a/b": container.NotWritten,
@@ -117,7 +117,7 @@ func TestAnImagesLinksAndTemporaryFoldersAreAsItWasBuilt(t *testing.T) {
 	type entry = linuxtest.Entry
 	n := newNode(t, 1)
 	n.Containers.Scratch = 16 * grant.MiB
-	address, _ := linuxtest.Registry(t, oci.ImageConfig{Entrypoint: []string{"sh", "-c"}, Env: []string{"PATH=/bin"}},
+	address, _ := linuxtest.Registry(t, oci.ImageConfig{Entrypoint: []string{"sh", "-c"}, Env: []string{"PATH=/bin"}, Volumes: map[string]struct{}{"/data": {}}},
 		linuxtest.Layer(t, entry{Name: "bin/busybox", Content: linuxtest.BusyBox(t), Mode: 0o755}, entry{Name: "bin/sh", Link: "busybox"},
 			entry{Name: "opt/app-1/version", Content: "1", Mode: 0o644}, entry{Name: "opt/app", Link: "app-1"}, entry{Name: "removed", Content: "x", Mode: 0o644},
 			entry{Name: "run/old", Mode: 0o644}, entry{Name: "var/run", Link: "/run"}, entry{Name: "replaced/old", Content: "x", Mode: 0o644}),
@@ -145,6 +145,8 @@ func TestAnImagesLinksAndTemporaryFoldersAreAsItWasBuilt(t *testing.T) {
 	if got := r.run("given", given); got != "weightswarmkey /run/token\n" {
 		t.Errorf("it found %q", got)
 	}
+
+	r.run("volume", task(": >/data/new"))
 
 	inMemory := task("echo >/dev/shm/f")
 	inMemory.Outputs = []string{"/dev/shm/f"}

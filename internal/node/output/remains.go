@@ -39,6 +39,9 @@ func openRemains(dir, checkpoint string, outside ...string) (*remains, error) {
 	var mounts []mounted
 	if tmp := filepath.Join(dir, scratch.TmpDir); exists(tmp) {
 		mounts = []mounted{{"/tmp", tmp}, {"/var/tmp", tmp}}
+		if apart := filepath.Join(dir, scratch.VarTmpDir); exists(apart) { // A container that 0.4.0 started has one folder for both.
+			mounts[1].from = apart
+		}
 	}
 	if checkpoint != "" {
 		mounts = append(mounts, mounted{checkpoint, filepath.Join(dir, scratch.CheckpointDir)})
@@ -68,7 +71,7 @@ func (r *remains) find(inScratch string) (string, error) {
 // AsSeen returns the path by which a command knows a file in its scratch space, given the one by which it knows its checkpoint.
 func AsSeen(inScratch, checkpoint string) string {
 	place, rest, _ := strings.Cut(inScratch, "/")
-	return map[string]string{scratch.TmpDir: "/tmp", scratch.CheckpointDir: checkpoint}[place] + "/" + rest
+	return map[string]string{scratch.TmpDir: "/tmp", scratch.VarTmpDir: "/var/tmp", scratch.CheckpointDir: checkpoint}[place] + "/" + rest
 }
 
 // locate takes a path with no link before its last part.

@@ -4,11 +4,9 @@
 package proc
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,16 +45,8 @@ func Find(pid int, birth string) (*Process, error) {
 
 // BirthOf returns a process's start time, in the kernel's words.
 func BirthOf(pid int) (string, error) {
-	const field = 19 // Counted from the one after its name.
-	stat, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
-	if err != nil {
-		return "", err
-	}
-	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-	if len(fields) <= field {
-		return "", fmt.Errorf("/proc/%d/stat is too short", pid)
-	}
-	return string(fields[field]), nil
+	s, err := readStat(pid)
+	return s.birth, err
 }
 
 // Signal sends a signal, unless the process is gone.

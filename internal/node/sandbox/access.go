@@ -32,7 +32,7 @@ type Images interface {
 type Image struct {
 	Layers          []string // Folders for an overlay, topmost first.
 	Entrypoint, Cmd []string
-	Env             []string
+	Env, Volumes    []string
 	Dir             string
 	User            string        // Empty means root.
 	Owners          idrange.Large // Of its files.
@@ -41,13 +41,17 @@ type Image struct {
 
 // Argv follows Kubernetes: a command replaces the image's entry point and its arguments; arguments, only the latter.
 func (i *Image) Argv(spec *container.Spec) []string {
+	entrypoint := i.Entrypoint
+	if slices.Equal(entrypoint, []string{""}) { // That is how an image clears its base's.
+		entrypoint = nil
+	}
 	switch {
 	case len(spec.Command) > 0:
 		return slices.Concat(spec.Command, spec.Args)
 	case len(spec.Args) > 0:
-		return slices.Concat(i.Entrypoint, spec.Args)
+		return slices.Concat(entrypoint, spec.Args)
 	}
-	return slices.Concat(i.Entrypoint, i.Cmd)
+	return slices.Concat(entrypoint, i.Cmd)
 }
 
 // User is who a container runs as, to its node. Invariant: UID is not root's.

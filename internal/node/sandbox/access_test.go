@@ -52,3 +52,10 @@ func TestACommandReplacesTheEntryPoint(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyEntryPointIsNone(t *testing.T) {
+	image := Image{Entrypoint: []string{""}, Cmd: []string{"true"}}
+	if got := image.Argv(&container.Spec{}); len(got) != 1 || got[0] != "true" {
+		t.Errorf("it runs %q", got)
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"slices"
 
 	securejoin "github.com/cyphar/filepath-securejoin"
+	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/archive"
@@ -132,16 +133,17 @@ func (p *Plan) writeContent(path string, f container.File) error {
 	if err := p.makeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
-	_ = os.Remove(path) // The image may have a link or a pipe there.
+	_ = unix.Unlink(path) // The image may have a link or a pipe there.
 	to, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, cmp.Or(fs.FileMode(f.Mode), 0o644))
 	if err != nil {
 		return err
 	}
 	_, err = io.Copy(to, content)
-	return errors.Join(err, to.Close())
+	return errors.Join(err, to.Chown(p.UID, p.GID), to.Close())
 }
 
 func (p *Plan) unpack(path string, content io.Reader) error {
+	kept := p.keepFolders(path)
 	if err := p.makeFolder(path); err != nil {
 		return err
 	}
@@ -155,10 +157,11 @@ func (p *Plan) unpack(path string, content io.Reader) error {
 		return err
 	}
 	err = archive.UnpackExcept(root, content, archive.Owner{UID: p.UID, GID: p.GID}, func(name string) bool {
+		kept.note(filepath.Join(top, name))
 		return p.Restored && beneath(filepath.Join(top, name), []string{p.restoredAt})
 	})
 	_, unread := io.Copy(io.Discard, content) // A chunk is checked at its end, and one that is damaged may be why the archive made no sense.
-	return cmp.Or(unread, err)
+	return cmp.Or(unread, err, os.Chown(path, p.UID, p.GID), kept.restore())
 }
 
 // chunkReader opens a chunk at the first read. It ends with the node's fault, and not with io.EOF, unless the content matched the digest.

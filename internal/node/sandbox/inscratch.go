@@ -18,7 +18,7 @@ func (p *Plan) InScratch(path string) (string, error) {
 	}
 	places := [][2]string{{p.Checkpoint, scratch.CheckpointDir}}
 	if len(p.Layers) == 0 {
-		places = append(places, [2]string{"/tmp", scratch.TmpDir}, [2]string{"/var/tmp", scratch.TmpDir})
+		places = append(places, [2]string{"/tmp", scratch.TmpDir}, [2]string{"/var/tmp", scratch.VarTmpDir})
 	}
 	for _, place := range places {
 		if rest, ok := strings.CutPrefix(path, place[0]+"/"); ok && place[0] != "" {

@@ -38,6 +38,7 @@ type Plan struct {
 	Version        int // Set by [Launcher.Prepare].
 	Scratch        string
 	Layers         []string          // None for a bare command.
+	Volumes        []string          // The folders that its image declares.
 	Visible        []string          // What a bare command sees of the node.
 	Links          map[string]string // Other names of those.
 	Hidden, Shared []string
@@ -58,6 +59,7 @@ type Plan struct {
 	Argv, Env      []string
 	Dir            string
 	Stdin          []byte
+	PipeStdin      bool   // It reads Stdin from a pipe.
 	StreamStdin    bool   // Its standard input is in the carrier at InputFD.
 	Stderr         string // A FIFO, if standard error is kept apart.
 	Message        bool   // It has a file for its last words.
@@ -69,9 +71,12 @@ type Plan struct {
 	restoredAt    string   // Where Checkpoint leads, if it was restored.
 }
 
-// planVersion rises when an older launcher would run a container wrongly. Between an upgrade and its restart, the last
-// release's agent hands plans of oldestPlan to this launcher.
-const planVersion, oldestPlan = 5, 4
+// planVersion rises when an older launcher would run a container wrongly. Between an upgrade and its restart, an earlier
+// release's agent hands plans as old as oldestPlan to this launcher.
+const planVersion, oldestPlan = 6, 4
+
+// oneTmpUntil is the last version whose agent looks in /tmp for an output in /var/tmp.
+const oneTmpUntil = 5
 
 // becomeCommand turns this process into a container's command, and never returns. The waiter has it called as root, in
 // new PID, mount and IPC namespaces.
@@ -126,7 +131,6 @@ func leaveAgent() error {
 
 // run gives up all privileges, and becomes the command. The thread must be in the container's root.
 func (p *Plan) run() error {
-	proc.BecomeIdle()
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, usualSlack, 0, 0, 0) // Some threads of the agent pass on more. Only its timers would be late.
 	if p.Namespace != nil {
 		return p.execInUserNamespace()
@@ -155,9 +159,9 @@ func (p *Plan) openStreams() error {
 	}
 	stdin := os.DevNull
 	if len(p.Stdin) > 0 {
-		fd, err := unix.MemfdCreate("stdin", unix.MFD_CLOEXEC)
+		fd, err := p.holdStdin()
 		if err != nil {
-			return os.NewSyscallError("memfd_create", err)
+			return fmt.Errorf("storing its standard input: %w", err)
 		}
 		stdin = fmt.Sprint("/proc/self/fd/", fd)
 		if err := os.WriteFile(stdin, p.Stdin, 0); err != nil {
@@ -166,6 +170,19 @@ func (p *Plan) openStreams() error {
 	}
 	const stdout = "/proc/self/fd/1"
 	return cmp.Or(open(stdin, unix.O_RDONLY, unix.Stdin), open(stdout, unix.O_WRONLY, unix.Stdout), open(cmp.Or(p.Stderr, stdout), unix.O_WRONLY, unix.Stderr))
+}
+
+// holdStdin returns an empty file or pipe that has room for all of the stored input, and closes as the command begins.
+func (p *Plan) holdStdin() (fd int, _ error) {
+	if !p.PipeStdin {
+		return unix.MemfdCreate("stdin", unix.MFD_CLOEXEC)
+	}
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return -1, err
+	}
+	_, err := unix.FcntlInt(uintptr(ends[0]), unix.F_SETPIPE_SZ, len(p.Stdin))
+	return ends[0], cmp.Or(err, unix.Fchmod(ends[0], 0o644)) // So that the command's user can open /dev/stdin.
 }
 
 // variable returns one of the command's environment, or nothing.

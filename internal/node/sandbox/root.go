@@ -103,16 +103,19 @@ func (p *Plan) enterRoot() error {
 	return nil
 }
 
-// openTmp makes the container's /tmp, unless that is a part of its image.
+// openTmp makes the container's /tmp and /var/tmp, unless those are a part of its image.
 func (p *Plan) openTmp() ([]graft, error) {
 	if len(p.Layers) > 0 {
 		return nil, nil
 	}
-	tmp := filepath.Join(p.Scratch, scratch.TmpDir)
-	if err := os.Mkdir(tmp, tmpMode); err != nil {
+	tmp, varTmp := filepath.Join(p.Scratch, scratch.TmpDir), filepath.Join(p.Scratch, scratch.VarTmpDir)
+	if p.Version <= oneTmpUntil {
+		varTmp = tmp
+	}
+	if err := cmp.Or(os.Mkdir(tmp, tmpMode), os.MkdirAll(varTmp, tmpMode)); err != nil {
 		return nil, err
 	}
-	return openGrafts(map[string]string{"/tmp": tmp, "/var/tmp": tmp}, 0)
+	return openGrafts(map[string]string{"/tmp": tmp, "/var/tmp": varTmp}, 0)
 }
 
 const tmpMode = 0o777 | fs.ModeSticky
@@ -200,6 +203,8 @@ func (p *Plan) enterImage(root string, g carried) error {
 		p.dropCovered,
 		p.takeHostname,
 		p.addAccounts,
+		p.makeVolumes,
+		func() error { return p.seedCheckpoint(g.own) },
 		func() error { return p.attach(g.own) },
 		p.dropRestored,
 		func() error { return p.writeFiles(append(files, p.Files...)) },
@@ -287,8 +292,8 @@ func (p *Plan) mountLayers(root string) error {
 			return NodeFault(err)
 		}
 	}
-	// With either of these on, the upper layer would not hold all of a changed file, which package output counts on.
-	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s,metacopy=off,redirect_dir=off", strings.Join(links, ":"), scratch.UpperDir, scratch.WorkDir)
+	// With any of these on, the upper layer would not hold all of a changed file, which package output counts on.
+	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s,metacopy=off,redirect_dir=off,index=off", strings.Join(links, ":"), scratch.UpperDir, scratch.WorkDir)
 	return NodeFault(mount("overlay", root, "overlay", noPrivileges, options))
 }
 
@@ -300,11 +305,11 @@ func (p *Plan) writeFiles(files []container.File) error {
 		path, mode := filepath.Join(p.filesDir(), f.Path), fs.FileMode(f.Mode)
 		var err error
 		if f.Folder {
-			err = cmp.Or(p.makeFolder(path), os.Chmod(path, cmp.Or(mode, 0o755)))
+			err = cmp.Or(p.makeFolder(path), os.Chmod(path, cmp.Or(mode, 0o755)), os.Chown(path, p.UID, p.GID))
 		} else {
 			err = p.writeContent(path, f)
 		}
-		if err := cmp.Or(err, os.Chown(path, p.UID, p.GID)); err != nil {
+		if err != nil {
 			return fmt.Errorf("files: %w", err)
 		}
 	}

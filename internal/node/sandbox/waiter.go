@@ -34,7 +34,8 @@ import (
 // while the agent is away.
 //
 // It stays for as long as any other process does, since that may still have output to write. A notice ends a shell at once, while the program that
-// it started is still saving its work, so after one the exit code comes first.
+// it started is still saving its work, so after one the exit code comes first. Without `command eval`, a shell exits when a fork fails, as it
+// does while the others have all of the container's PIDs.
 const waiterScript = `launcher=$1 exited=$2 folder=$3; shift 3
 for group do echo 0 2>&4 >"$group" || exit; done
 test ! -p "$folder/` + output.StderrFIFO + `" || exec 7<>"$folder/` + output.StderrFIFO + `"
@@ -43,10 +44,10 @@ code=$?
 exec 2>/dev/null </dev/null
 kill -0 -1 && echo $code >"$folder/` + leftFile + `"
 looks=0 pause=0.02
-while kill -0 -1 && test ! -e "$folder/` + string(rundir.Warned) + `"; do sleep $pause; test $((looks += 1)) -lt 50 || pause=0.25; done
+while kill -0 -1 && test ! -e "$folder/` + string(rundir.Warned) + `"; do command eval sleep $pause; test $((looks += 1)) -lt 50 || pause=0.25; done
 true >"$exited"
 echo $code >&3
-while kill -0 -1; do sleep 0.05; done`
+while kill -0 -1; do command eval sleep 0.05; done`
 
 // The waiter's files. The launcher gets all but exitFD.
 const (

@@ -36,6 +36,7 @@ const Dir = "scratch"
 const (
 	RootDir       = "root"       // Where its root is put together. Empty as the node sees it.
 	TmpDir        = "tmp"        // Its /tmp.
+	VarTmpDir     = "var-tmp"    // Its /var/tmp.
 	UpperDir      = "upper"      // What it changes in its image.
 	WorkDir       = "work"       // The overlay's own.
 	CheckpointDir = "checkpoint" // What its next attempt starts with.

@@ -45,6 +45,8 @@ func (d *Driver) restoreCheckpoint(t *task, p *sandbox.Plan, after container.ID)
 		return nil
 	case t.Doomed().Err() != nil:
 		return t.Doomed().Err()
+	case errors.Is(err, store.ErrDamaged): // No other node would do better.
+		return fmt.Errorf("checkpoint: %w", err)
 	}
 	return sandbox.NodeFault(output.CopyFailed(fmt.Errorf("restoring its checkpoint: %w", err)))
 }
@@ -92,10 +94,11 @@ func (d *Driver) saveCheckpoint(t *task, end container.End, announced func()) er
 		return nil
 	}
 	ran := end.Usage.Started != 0 && !t.Launching() // Or else it may hold a part of the spec's files.
-	return d.checkpoint(t, end).Save(output.Saving{Limit: d.cfg.Scratch, Leaving: d.closing.Load, Judge: func() (bool, func() error) {
+	c := d.checkpoint(t, end)
+	return c.Save(output.Saving{Limit: d.cfg.Scratch, Leaving: d.closing.Load, Judge: func() (bool, func() error) {
 		defer announced()                      // A save has beats of its own, and none may follow it.
 		stillSound := d.disk.WhileWritesHold() // A file may be dropped from the cache while the save is on its way to it.
-		return end.Reason != container.OverDisk && ran && d.checkScratch(t) == nil, stillSound
+		return end.Reason != container.OverDisk && ran && d.checkScratch(t) == nil && !t.writtenBySurvivors(c.Dir), stillSound
 	}})
 }
 

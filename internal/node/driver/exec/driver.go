@@ -219,9 +219,7 @@ func (d *Driver) startGuards() {
 	d.guards.Go(func() { d.endLeftovers(ctx) })
 	d.guards.Go(func() { d.endAbandoned(ctx) })
 	d.guards.Go(func() { d.probeWhenSuspect(ctx) })
-	if !d.cfg.Batch.V2 {
-		d.guards.Go(func() { d.killAsOne(ctx) })
-	}
+	d.guards.Go(func() { d.killAsOne(ctx) })
 }
 
 func (d *Driver) complain(err error) {

@@ -198,6 +198,10 @@ func (e *evidence) exit() container.End {
 		defect.Cause = container.CauseOutputStillOpen
 		defect.Detail = fmt.Sprintf("the output %s was still open for writing, so it may not be whole; have the command wait for its writer", name)
 	}
+	if e.leftovers.Unfinished && defect.Cause == 0 {
+		defect.Cause = container.CauseOutputStillOpen
+		defect.Detail = "a process was not done a minute after the command, so its output may not be whole; have the command wait for it, or end it"
+	}
 	var details []string
 	if e.Code == 0 && defect.Cause != 0 { // The code is not left at 0, for a client that looks at nothing else.
 		end, details = container.End{Reason: container.BadOutput, Cause: defect.Cause, ExitCode: killedCode}, append(details, defect.Detail)
@@ -232,6 +236,8 @@ func oomEnd(oom cgroup.OOM, request grant.Bytes) container.End {
 	switch oom {
 	case cgroup.OwnLimit:
 		return container.End{Reason: container.OverMemory, Detail: "it needed more than its request of " + request.String()}
+	case cgroup.Uncounted:
+		return nodeFault(errors.New("the node could not read whether the kernel had killed any of its processes"))
 	case cgroup.Unexplained: // If it was its own limit, the next attempt shows that.
 		return container.End{Reason: container.KernelOOM, Detail: "the kernel killed it as the machine ran out of memory, or while no agent ran"}
 	default:

@@ -9,7 +9,9 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/tick"
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/rundir"
 	"sublet.example/sublet/internal/node/sandbox"
 )
 
@@ -47,6 +49,7 @@ func (d *Driver) Exec(id container.ID, command host.ExecCommand) (*host.ExecProc
 	if err != nil {
 		return nil, err
 	}
+	warned := t.Folder.Has(string(rundir.Warned))
 	ctx, kill := context.WithCancel(context.Background())
 	process, err := d.launcher.Join(ctx, &sandbox.Running{
 		Waiter: t.waiter, PID: t.record.PID, Scratch: d.cfg.scratch(id), UID: t.record.UID, Group: t.Group, Parent: t.Parent,
@@ -60,10 +63,27 @@ func (d *Driver) Exec(id container.ID, command host.ExecCommand) (*host.ExecProc
 			kill()
 		}
 	})
-	closeStreams := process.Close
+	wait, closeStreams := process.Wait, process.Close
+	process.Wait = func() (int32, error) {
+		code, err := wait()
+		return t.execCode(code, warned), err
+	}
 	process.Close = func() {
 		kill()
 		closeStreams()
 	}
 	return process, nil
+}
+
+// execCode is what an exec that has just exited may report. Its own code may only be what it made of a child that was killed or warned with the container.
+func (t *task) execCode(own int32, warnedBefore bool) int32 {
+	switch e := t.folderEvidence(); {
+	case e.killed != nil || t.Doomed().Err() != nil || t.Group.CountOOM().Outcome() != cgroup.NoOOM:
+		if own != terminatedCode {
+			return killedCode
+		}
+	case e.warned != nil && !warnedBefore && own == 0:
+		return terminatedCode
+	}
+	return own
 }

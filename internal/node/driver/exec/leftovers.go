@@ -21,8 +21,8 @@ import (
 )
 
 // A task is its command, but a process that the command leaves behind may still have output in hand, as after `exec > >(tee log)`.
-// So the waiter gives no exit code until every process is gone, and those that stay too long are killed. The exit then stands,
-// unless one of them had a named output open for writing.
+// So the waiter gives no exit code until every process is gone, and those that stay too long are killed. The exit then stands
+// only if they were idle, and none had a named output open for writing.
 
 const (
 	leftoverLook = 250 * time.Millisecond
@@ -36,12 +36,13 @@ const (
 	mostListed = 5
 )
 
-// leftovers is what was killed of the processes that a command left behind. It is written to leftoversFile before the kill.
+// leftovers is what was killed of the processes that a command left behind. It is written to the run folder before the kill.
 type leftovers struct {
 	Version    int
 	Names      []string // Of the first mostListed.
 	More       bool     `json:",omitempty"` // There were others.
 	OpenOutput string   `json:",omitempty"` // A named output that one of them had open for writing.
+	Unfinished bool     `json:",omitempty"` // They were not known to be idle.
 }
 
 // String is for an end's detail.
@@ -90,12 +91,13 @@ func (t *task) lookAtLeftovers(reads *proc.Budget) {
 		if !look.timeIsUp(t.HeldUp()) {
 			return
 		}
-		if err := look.note(); err != nil {
+		if err := look.sentence(); err != nil {
 			t.failByNode(fmt.Errorf("looking at what its command left running: %w", err))
-			return
 		}
 	}
-	proc.SignalGroup(t.Group, unix.SIGKILL, t.waiterPID()) // At each look, since one of them may just have forked.
+	if t.Folder.Has(leftoversFile) {
+		proc.SignalGroup(t.Group, unix.SIGKILL, t.waiterPID()) // At each look, since one of them may just have forked.
+	}
 }
 
 // leftoverLooker is one look at what a command has left behind.
@@ -119,6 +121,11 @@ func (l *leftoverLooker) timeIsUp(heldUp bool) bool {
 		l.leftFor += leftoverLook
 		return l.leftFor > leftoverLook
 	}
+	if l.halfway == nil && l.leftFor >= leftoverLimit/2 {
+		if l.halfway = l.activity(); l.halfway != nil {
+			l.leftFor = leftoverLimit / 2
+		}
+	}
 	if heldUp {
 		l.leftFor += leftoverLook / heldUpSlowing
 	} else {
@@ -131,18 +138,32 @@ func (l *leftoverLooker) timeIsUp(heldUp bool) bool {
 	return false
 }
 
-// onlyIdleDaemons reports whether a longer wait is unlikely to bring more output. A daemon is in a session whose leader has
-// outlived the command. One whose leader has exited may have been made for the command, or for a script that it ran.
+// leftoverPIDs leaves out the waiter and its sleep, which alone are root's.
+func (l *leftoverLooker) leftoverPIDs() ([]int, error) {
+	pids, err := l.Group.Processes()
+	if proc.IsGone(err) {
+		return nil, nil
+	}
+	return slices.DeleteFunc(pids, func(pid int) bool {
+		status, there := proc.ReadStatus(pid)
+		return !there || status.Root
+	}), err
+}
+
+// onlyIdleDaemons reports whether a longer wait is unlikely to bring more output.
 func (l *leftoverLooker) onlyIdleDaemons() bool {
 	pids, err := l.Group.Processes()
-	if err != nil {
-		return false
-	}
+	return err == nil && l.areIdleDaemons(pids)
+}
+
+// areIdleDaemons takes a daemon to be in a session whose leader has outlived the command. One whose leader has exited may have
+// been made for the command, or for a script that it ran.
+func (l *leftoverLooker) areIdleDaemons(pids []int) bool {
 	var daemons []int
 	for _, pid := range pids {
 		if leader, _ := unix.Getsid(pid); leader != l.waiterPID() && slices.Contains(pids, leader) { // One that has gone has none.
 			daemons = append(daemons, pid)
-		} else if status, there := proc.ReadStatus(pid); there && !status.Root { // Only the waiter and its sleep are root's.
+		} else if status, there := proc.ReadStatus(pid); there && !status.Root {
 			return false
 		}
 	}
@@ -205,21 +226,39 @@ func (l *leftoverLooker) openForWriting(pid int, files map[proc.Inode]string) (s
 	return "", nil
 }
 
-// note stops the leftovers, so that none opens an output behind the look, and writes down what they are.
-func (l *leftoverLooker) note() error {
+// sentence ends a wait. The first that runs its whole length kills only what is idle, if the rest are filters, which then have a wait of their own.
+func (l *leftoverLooker) sentence() error {
+	overstayed := l.leftFor >= leftoverLimit
+	if overstayed && !l.Folder.Has(idlersFile) {
+		if idle := l.idle(); len(idle) > 0 {
+			proc.SignalMembers(l.Group, unix.SIGSTOP, idle)
+			err := l.note(idlersFile, idle, false)
+			if err == nil {
+				proc.SignalMembers(l.Group, unix.SIGKILL, idle)
+			}
+			l.leftFor = 0
+			return err
+		}
+	}
 	proc.SignalGroup(l.Group, unix.SIGSTOP, l.waiterPID())
-	pids, err := l.Group.Processes()
-	if err != nil && !proc.IsGone(err) {
+	pids, err := l.leftoverPIDs()
+	if err != nil {
 		return err
 	}
+	return l.note(leftoversFile, pids, overstayed && len(pids) > 0)
+}
+
+// note writes down what some leftovers are. They must be stopped, so that none opens an output behind the look.
+func (l *leftoverLooker) note(file string, pids []int, unfinished bool) (err error) {
 	l.outputs = nil // One may have been replaced before the stop.
-	left := leftovers{Version: rundir.Version}
+	left := l.killedLeftovers()
+	left.Version, left.Unfinished = rundir.Version, unfinished
 	for _, pid := range pids {
 		if left.More && (left.OpenOutput != "" || len(l.record.Outputs) == 0) {
 			break
 		}
 		status, there := proc.ReadStatus(pid)
-		if !there || status.Root {
+		if !there {
 			continue
 		}
 		if left.More = len(left.Names) == mostListed; !left.More {
@@ -233,11 +272,13 @@ func (l *leftoverLooker) note() error {
 			}
 		}
 	}
-	return rundir.CreateJSON(l.Folder.Path(leftoversFile), left)
+	return rundir.CreateJSON(l.Folder.Path(file), left)
 }
 
-// killedLeftovers returns what the look before their kill found.
+// killedLeftovers returns what the looks before their kills found.
 func (t *task) killedLeftovers() (left leftovers) {
-	_ = rundir.ReadJSON(t.Folder.Path(leftoversFile), &left, &left.Version) // Most commands leave nothing.
+	for _, file := range []string{idlersFile, leftoversFile} { // The second has all that the first has.
+		_ = rundir.ReadJSON(t.Folder.Path(file), &left, &left.Version) // Most commands leave nothing.
+	}
 	return left
 }

@@ -4,7 +4,12 @@ package exec
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/cgroup"
@@ -14,23 +19,50 @@ const oomEvery = 200 * time.Millisecond
 
 // killAsOne does on cgroup v1 what memory.oom.group does on v2: it kills a container that has lost a process to the
 // kernel's killer, since the rest may wait for that one for ever. It polls, because v1 signals nothing when the whole
-// machine runs out, and reads the containers' own counts only when the machine's has moved.
+// machine runs out, and reads the containers' own counts only when the machine's has moved. On both versions it keeps each task's wholeAt.
 func (d *Driver) killAsOne(ctx context.Context) {
 	// The machine's count moves just before a group's, so each change gets two looks.
-	for older, old := int64(-1), int64(-1); ; {
+	for older, old, last := int64(-1), int64(-1), time.Now(); ; {
+		began := time.Now()
 		now, err := cgroup.OOMKills()
-		if err != nil || now != older {
-			for t, oom := range d.live.all() {
-				if outcome := oom.Outcome(); outcome != cgroup.NoOOM {
-					t.Kill(oomEnd(outcome, t.Request.Memory))
-				}
+		for t, oom := range d.live.all() {
+			outcome := cgroup.NoOOM
+			if err != nil || now != older || t.wholeAt.Load() != last.UnixNano() {
+				outcome = oom.Outcome()
+			}
+			if outcome == cgroup.NoOOM {
+				t.wholeAt.Store(began.UnixNano())
+			} else if outcome != cgroup.Uncounted && !t.Group.V2 {
+				t.Kill(oomEnd(outcome, t.Request.Memory))
 			}
 		}
-		older, old = old, now
+		older, old, last = old, now, began
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick.Next(oomEvery):
 		}
 	}
+}
+
+// writtenBySurvivors reports whether a folder may have changed after the kernel killed one of the task's processes. The others take
+// that for the end of their input, and go on until they are killed too. The task's cgroup must still be there.
+func (t *task) writtenBySurvivors(dir string) bool {
+	if t.Group.CountOOM().Outcome() == cgroup.NoOOM {
+		return false
+	}
+	return nil != filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		var s unix.Stat_t
+		if err := errors.Join(err, unix.Lstat(path, &s)); err != nil {
+			return err
+		}
+		lag := 20 * time.Millisecond // A file's clock moves in ticks, and on some file systems in seconds.
+		if s.Ctim.Nsec == 0 {
+			lag += time.Second
+		}
+		if s.Ctim.Nano()+int64(lag) >= t.wholeAt.Load() {
+			return errors.New("it has changed")
+		}
+		return nil
+	})
 }

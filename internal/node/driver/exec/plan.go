@@ -41,7 +41,7 @@ func (d *Driver) plan(t *task, spec *container.Spec, user sandbox.User) (*sandbo
 		if err != nil {
 			return nil, err
 		}
-		p.Layers, p.Argv, p.Dir = image.Layers, image.Argv(spec), cmp.Or(spec.Dir, image.Dir)
+		p.Layers, p.Volumes, p.Argv, p.Dir = image.Layers, image.Volumes, image.Argv(spec), cmp.Or(spec.Dir, image.Dir)
 		if len(spec.Command) == 0 || t.record.KillLeftovers { // A command of the spec's own expects SIGTERM, unless it ends as a pod does.
 			t.record.StopSignal = image.StopSignal
 		}
@@ -83,6 +83,7 @@ func setsLocale(env map[string]string) bool {
 // planFiles sees to what goes into and comes out of the container.
 func (d *Driver) planFiles(t *task, spec *container.Spec, p *sandbox.Plan) (err error) {
 	p.StreamStdin, t.record.StreamStdin = spec.StreamStdin, spec.StreamStdin
+	p.PipeStdin = spec.Labels[container.StdinLabel] == container.StdinPipe
 	if p.Stdin = spec.Stdin; spec.SplitStderr {
 		p.Stderr = t.Folder.Path(output.StderrFIFO)
 	}

@@ -3,6 +3,7 @@
 package exec
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +28,11 @@ type task struct {
 
 	noLeftoversAt time.Duration // Its CPU time. Only [Driver.endLeftovers] touches it.
 
-	looking atomic.Bool   // Whoever sets it may touch leftFor.
+	looking atomic.Bool   // Whoever sets it may touch leftFor and halfway.
 	leftFor time.Duration // How long the processes that its command left behind have had.
+	halfway *activity     // Theirs, in the middle of that wait.
+
+	wholeAt atomic.Int64 // A time, in Unix nanoseconds, by which it had lost no process to the kernel's killer. Zero if none is known.
 
 	doubted bool // See [Driver.Doubt].
 }
@@ -152,9 +156,8 @@ func (t *task) evidence(oom *cgroup.OOMWatch) *evidence {
 	case t.Parent.TimesAtPIDCap() > t.record.PIDsRefused:
 		e.pids = maybeRefusedPID
 	}
-	if oom != nil {
-		e.oom = oom.Outcome()
-		oom.Close()
-	}
+	oom = cmp.Or(oom, t.Group.CountOOM())
+	defer oom.Close()
+	e.oom = oom.Outcome()
 	return e
 }

@@ -1,0 +1,70 @@
+//go:build linux
+
+package exec
+
+import (
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/internal/node/output"
+	"sublet.example/sublet/internal/node/proc"
+)
+
+// Nothing tells what a sleeping process will write. So each leftover counts as unfinished, unless it shows that it is idle.
+
+// idleCPU is the most that an idle family uses in the second half of its wait.
+const idleCPU = leftoverLimit / 2 / 20
+
+// activity is what the leftovers have done so far.
+type activity struct {
+	families map[int]proc.Family
+	printed  time.Time // The last write to standard output.
+}
+
+// activity returns nil if it can't tell.
+func (l *leftoverLooker) activity() *activity {
+	pids, err := l.leftoverPIDs()
+	if err != nil {
+		return nil
+	}
+	stdout, err := os.Stat(l.Folder.Path(output.StdoutFIFO))
+	if err != nil {
+		return nil
+	}
+	families, err := proc.Families(pids, l.pay)
+	if err != nil {
+		return nil
+	}
+	return &activity{families, stdout.ModTime()}
+}
+
+// idle returns the leftovers that can be killed at no loss, or nothing if any may be at work. It leaves out filters that wait for
+// more input, which may only be waiting for these to go.
+func (l *leftoverLooker) idle() (pids []int) {
+	now := l.activity()
+	if now == nil || l.halfway == nil || !now.printed.Equal(l.halfway.printed) {
+		return nil
+	}
+	for eldest, f := range now.families {
+		switch {
+		case f.CPU-l.halfway.families[eldest].CPU > idleCPU:
+			return nil
+		case l.onlyStandsBy(f):
+			pids = append(pids, f.PIDs...)
+		case slices.ContainsFunc(f.Childless, func(pid int) bool { return !proc.AwaitsPipe(pid) }):
+			return nil
+		}
+	}
+	return pids
+}
+
+// onlyStandsBy reports whether a family that is quiet has no work of its own to finish: it is a server, an idle daemon, or a lone `sleep` or `tail -f`.
+func (l *leftoverLooker) onlyStandsBy(f proc.Family) bool {
+	status, _ := proc.ReadStatus(f.PIDs[0])
+	return len(f.PIDs) == 1 && (status.Name == "sleep" || status.Name == "tail" && !proc.IsPipe(f.PIDs[0], unix.Stdin)) ||
+		slices.ContainsFunc(f.PIDs, func(pid int) bool { return proc.Listens(pid, l.pay) }) ||
+		l.areIdleDaemons(f.PIDs)
+}

@@ -1,0 +1,130 @@
+//go:build linux
+
+package proc
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// stat is a part of /proc/PID/stat.
+type stat struct {
+	parent int
+	cpu    time.Duration // With that of the children that it has waited for.
+	birth  string
+}
+
+func readStat(pid int) (stat, error) {
+	const parent, firstTime, afterTimes, birth = 1, 11, 15, 19 // Counted from the field after its name.
+	const clockTick = 10 * time.Millisecond
+	raw, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
+	if err != nil {
+		return stat{}, err
+	}
+	text := string(raw)
+	fields := strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
+	if len(fields) <= birth {
+		return stat{}, fmt.Errorf("/proc/%d/stat is too short", pid)
+	}
+	s := stat{birth: fields[birth]}
+	s.parent, err = strconv.Atoi(fields[parent])
+	for _, field := range fields[firstTime:afterTimes] {
+		ticks, _ := strconv.Atoi(field) // The kernel wrote it.
+		s.cpu += time.Duration(ticks) * clockTick
+	}
+	return s, err
+}
+
+// Family is a process and all that descend from it.
+type Family struct {
+	PIDs      []int
+	Childless []int
+	CPU       time.Duration // Also of members that have ended.
+}
+
+// Families sorts processes by their eldest ancestor among them, and leaves out those that are gone. It calls pace before each read, and may block.
+func Families(pids []int, pace func()) (map[int]Family, error) {
+	stats, isParent := map[int]stat{}, map[int]bool{}
+	for _, pid := range pids {
+		pace()
+		switch s, err := readStat(pid); {
+		case err == nil:
+			stats[pid], isParent[s.parent] = s, true
+		case !IsGone(err):
+			return nil, err
+		}
+	}
+	families := map[int]Family{}
+	for _, pid := range pids {
+		s, there := stats[pid]
+		if !there {
+			continue
+		}
+		eldest := pid
+		for range stats { // A PID that was reused between two reads could make a ring.
+			if _, listed := stats[stats[eldest].parent]; !listed {
+				break
+			}
+			eldest = stats[eldest].parent
+		}
+		f := families[eldest]
+		if f.PIDs, f.CPU = append(f.PIDs, pid), f.CPU+s.cpu; !isParent[pid] {
+			f.Childless = append(f.Childless, pid)
+		}
+		families[eldest] = f
+	}
+	return families, nil
+}
+
+// IsPipe reports whether one of a process's open files is known to be a pipe.
+func IsPipe(pid, fd int) bool {
+	s, err := Statx(fmt.Sprintf("/proc/%d/fd/%d", pid, fd), 0)
+	return err == nil && s.Mode&unix.S_IFMT == unix.S_IFIFO
+}
+
+// AwaitsPipe reports whether a process's first thread is known to be waiting in a read of a pipe.
+func AwaitsPipe(pid int) bool {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", pid)) // The scan fails then, as it does for a thread that runs.
+	var call, first int
+	if _, err := fmt.Sscan(string(text), &call, &first); err != nil {
+		return false
+	}
+	return (call == unix.SYS_READ || call == unix.SYS_READV || call == unix.SYS_SPLICE) && IsPipe(pid, first)
+}
+
+// Listens reports whether a process is known to have a socket on which it waits for callers. It calls pace before each file that it looks at.
+func Listens(pid int, pace func()) bool {
+	p, err := Open(pid)
+	if err != nil {
+		return false
+	}
+	defer p.Close()
+	files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid)) // A process that is gone has none.
+	for _, file := range files {
+		pace()
+		if s, err := Statx(fmt.Sprintf("/proc/%d/fd/%s", pid, file.Name()), 0); err != nil || s.Mode&unix.S_IFMT != unix.S_IFSOCK {
+			continue
+		}
+		theirs, _ := strconv.Atoi(file.Name()) // The kernel wrote it.
+		if socket, err := p.CopyFD(theirs); err == nil {
+			listens := awaitsCallers(socket)
+			if _ = unix.Close(socket); listens {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func awaitsCallers(socket int) bool {
+	accepts, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_ACCEPTCONN) // Each is zero after an error.
+	kind, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_TYPE)
+	_, err := unix.Getpeername(socket)
+	return accepts != 0 || kind == unix.SOCK_DGRAM && errors.Is(err, unix.ENOTCONN)
+}

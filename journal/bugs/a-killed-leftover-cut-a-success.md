@@ -1,0 +1,22 @@
+# A task succeeded although a leftover was killed in mid-work
+
+**Found by** a reading of [the rule that a task is its command](daemon-writes-too-late.md).
+
+**How it showed.** `(sleep 100; echo late) &`, or a loop that printed for over a minute, gave exit 0 with cut output. A `sort` behind an idle `sleep` gave none.
+
+**Cause.** Only a named output that was open for writing failed the task.
+
+**Fix.** The burden of proof is turned round. After the minute, leftovers are sorted into families, and each must show that it is idle: it listens on a socket, or is an idle daemon or a lone `sleep` or `tail -f`, and for 30 s it has used next to no CPU while nothing was printed. Those are killed first, so that a filter behind them ends by itself with all of its output. Any other kill is `bad_output`.
+
+| Not taken | Why |
+| --- | --- |
+| Fail if a leftover holds a stream | The server of `server & client` does |
+| Fail if output grew, or CPU was used | It misses `(sleep 100; echo late) &`, and a download that waits |
+| Let all quiet leftovers pass if one listens | A `sort` or `gzip` behind the server would lose all that it holds |
+| Kill the idle ones first whatever else is there | A client of that server would then fail and exit, unseen |
+
+What a quiet server or daemon would have written later still can't be known. [No rule can tell](daemon-writes-too-late.md) it from `ssh-agent`.
+
+**Cost.** A task that leaves a harmless process of another kind, such as `vmstat 5 &`, now fails, as it did in 0.3.0. It must end that process, or have the label `sublet.example/leftovers=killed`.
+
+**Tests.** `TestALeftoverThatIsKilledFailsItsTaskUnlessItWasIdle`. It has the stories of the test that it replaces, and expects a failure of seven that used to succeed.

@@ -3,35 +3,34 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
-	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"sync/atomic"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/queue"
+	"sublet.example/sublet/internal/ops/results"
 )
 
-// staleFolder gets the files that stand where a result is missing. They would pass for it, but may be the only copy of an earlier one.
-const staleFolder = "stale"
+// partialFolder gets the named files of tasks that were killed, which may be cut anywhere.
+const partialFolder = "partial"
 
 type jobFetchCmd struct {
 	jobOutputFlags
 
 	To string `env:"-" placeholder:"DIR" help:"The folder. It gets INDEX.stdout, INDEX.stderr, and each named file as INDEX/PATH. The default is job-ID."`
 
-	setAside atomic.Int64
+	folder  *results.Folder
+	draft   *results.Draft
+	partial atomic.Int64 // The files that went to partialFolder.
 }
 
 func (c *jobFetchCmd) Run(ctx context.Context) error {
@@ -47,15 +46,29 @@ func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
 	if c.To == "" {
 		c.To = fmt.Sprint("job-", c.Job)
 	}
+	var err error
+	if c.folder, err = results.Create(c.To); err != nil {
+		return err
+	}
+	if c.draft, err = c.folder.Draft(results.Place{}); err == nil {
+		err = c.saveTasks(ctx, r)
+		c.draft.Close()
+	}
+	return errors.Join(err, c.folder.Close())
+}
+
+func (c *jobFetchCmd) saveTasks(ctx context.Context, r *jobReader) error {
 	var clash error
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.SetLimit(readers)
-	unfinished := r.mayFail
+	unfinished, unsuccessful := r.mayFail, 0
 	var saved, partly atomic.Int64
 	for i := 0; i < len(r.tasks) && ctx.Err() == nil; i++ {
 		t := &r.tasks[i]
 		if !t.State.Final() {
 			unfinished++
+		} else if t.State != queue.Succeeded {
+			unsuccessful++
 		}
 		outputs, err := fetchedAs(queue.OutputsOf(r.job.GetOutputs(), uint64(queue.IndexOf(r.job, t.ID))), r.job.GetPackOutputs())
 		clash = cmp.Or(clash, err)
@@ -71,8 +84,14 @@ func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
 	}
 	stopped := context.Cause(ctx) // Wait ends ctx too.
 	failures := []error{cmp.Or(saving.Wait(), stopped, r.outcome()), clash, r.unrun()}
-	if n := c.setAside.Load(); n > 0 {
-		notify(fmt.Sprintf("%d older files stood in the place of missing ones, and are now in %s", n, filepath.Join(c.To, staleFolder)))
+	if n := c.partial.Load(); n > 0 {
+		failures = append(failures, fmt.Errorf("%d files may be cut, since their tasks were killed, and are in %s", n, filepath.Join(c.To, partialFolder)))
+	}
+	if n := c.folder.SetAsideCount(); n > 0 {
+		notify(fmt.Sprintf("%d older files or folders are no part of this result, and are now in %s", n, filepath.Join(c.To, results.Stale)))
+	}
+	if unsuccessful > 0 && !c.Failed {
+		notify(fmt.Sprintf("%d of the tasks did not succeed; see 'sublet job show %d'", unsuccessful, c.Job))
 	}
 	parts := ""
 	if n := partly.Load(); n > 0 {
@@ -121,106 +140,37 @@ func (c *jobFetchCmd) saveTask(ctx context.Context, r *jobReader, t *queue.Task,
 	}
 	for _, suffix := range slices.SortedFunc(maps.Keys(outputs), func(a, b string) int { return rank(a) - rank(b) }) {
 		output := outputs[suffix]
-		name := filepath.Join(c.To, strconv.FormatUint(uint64(queue.IndexOf(r.job, t.ID)), 10)+suffix)
-		if t.State.Final() && t.Last != "" {
-			err := saveOutput(name, output, c.moveAside, func(w io.Writer) error { return r.copy(ctx, w, t, output.Output) })
-			if err == nil {
+		name := strconv.FormatUint(uint64(queue.IndexOf(r.job, t.ID)), 10) + suffix
+		if t.State.Final() && hasRun(t) {
+			to, cut := name, output.File != "" && wasKilled(t)
+			if cut {
+				to = path.Join(partialFolder, name)
+			}
+			read := func(w io.Writer) error { return r.copy(ctx, w, t, output.Output) }
+			switch err := c.draft.Replace(results.PlaceOf(to, output.File, output.packed), t.State == queue.Succeeded, read); {
+			case err != nil:
+				if err := r.report(ctx, t, err); err != nil {
+					return saved, err
+				}
+			case cut:
+				c.partial.Add(1)
+			default:
 				saved++
 				continue
 			}
-			if err := r.report(ctx, t, err); err != nil {
-				return saved, err
-			}
 		}
-		if err := c.moveOlderAside(name, output); err != nil {
+		if err := c.folder.SetAside(results.PlaceOf(name, output.File, output.packed)); err != nil {
 			return saved, err
 		}
 	}
 	return saved, nil
 }
 
-// moveOlderAside is for an output that is missing.
-func (c *jobFetchCmd) moveOlderAside(name string, of outputToSave) error {
-	if of.packed {
-		folder, takes := localFolder(name, of.File)
-		older, _ := os.ReadDir(folder) // Mostly there is no such folder.
-		var err error
-		for _, entry := range older {
-			if takes(entry.Name()) {
-				err = errors.Join(err, c.moveAside(filepath.Join(folder, entry.Name())))
-			}
-		}
-		return err
+// wasKilled reports whether a final task's command did not choose when to end. A signal gives a code of 128 plus its number.
+func wasKilled(t *queue.Task) bool {
+	const signalled, lastSignal = 128, 64
+	if t.State == queue.Succeeded || t.End.Reason == container.BadOutput {
+		return false
 	}
-	switch info, err := os.Lstat(name); {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ENAMETOOLONG), err == nil && info.IsDir():
-		return nil
-	case err != nil:
-		return err
-	}
-	return c.moveAside(name)
-}
-
-func (c *jobFetchCmd) moveAside(from string) error {
-	name, err := filepath.Rel(c.To, from)
-	if err != nil {
-		return err
-	}
-	to := filepath.Join(c.To, staleFolder, name)
-	if info, err := os.Lstat(from); err == nil && info.IsDir() { // A rename would replace no folder.
-		if err := os.RemoveAll(to); err != nil {
-			return err
-		}
-	}
-	if err := os.MkdirAll(filepath.Dir(to), 0o777); err != nil {
-		return err
-	}
-	if err := os.Rename(from, to); err != nil {
-		return err
-	}
-	c.setAside.Add(1)
-	return nil
-}
-
-// writeWhole gives a file its name only once all of it is written, so that a part is never taken for a result.
-// The draft's name is short, since the file's own may be as long as a name can be.
-func writeWhole(name string, write func(io.Writer) error) error {
-	if err := os.MkdirAll(filepath.Dir(name), 0o777); err != nil {
-		return err
-	}
-	f, err := os.OpenFile(filepath.Join(filepath.Dir(name), "."+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-	if err != nil {
-		return err
-	}
-	draft := &syncingFile{file: f}
-	draft.syncs.SetLimit(1)
-	err = write(draft)
-	err = errors.Join(err, draft.syncs.Wait())
-	if err == nil {
-		err = f.Sync()
-	}
-	err = errors.Join(err, f.Close())
-	if err == nil {
-		err = os.Rename(f.Name(), name)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(f.Name()))
-	}
-	return nil
-}
-
-// syncingFile has the disk work while more is still arriving, so that the sync at the end has little to do.
-type syncingFile struct {
-	file     *os.File
-	unsynced int
-	syncs    errgroup.Group
-}
-
-func (s *syncingFile) Write(data []byte) (int, error) {
-	const syncEvery = 32 << 20
-	s.unsynced += len(data)
-	if s.unsynced >= syncEvery && s.syncs.TryGo(s.file.Sync) {
-		s.unsynced = 0
-	}
-	return s.file.Write(data)
+	return t.End.Reason != container.Exited || t.End.ExitCode > signalled && t.End.ExitCode <= signalled+lastSignal
 }

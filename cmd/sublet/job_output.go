@@ -112,11 +112,16 @@ func (r *jobReader) outcome() error {
 	return nil
 }
 
+// hasRun is false too for a task that has ended with a container whose command never began.
+func hasRun(t *queue.Task) bool {
+	return t.Last != "" && (!t.State.Final() || t.End.Reason != container.FailedToStart)
+}
+
 // unrun fails if any of the tasks will never have output.
 func (r *jobReader) unrun() error {
 	n := 0
 	for i := range r.tasks {
-		if r.tasks[i].State.Final() && r.tasks[i].Last == "" {
+		if r.tasks[i].State.Final() && !hasRun(&r.tasks[i]) {
 			n++
 		}
 	}

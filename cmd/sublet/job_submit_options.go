@@ -66,7 +66,7 @@ func optionalBytes(flag, text string) (int64, error) {
 // optionFlags has the flag for each field that is new since 0.3.0.
 var optionFlags = map[string]string{
 	"first_index": "--array", "max_running": "--max-running", "retry_delay": "--retry-delay", "max_memory_bytes": "--max-memory",
-	"after_any": "--after-any", "together": "--together", "finish_by": "--finish-by",
+	"after_any": "--after-any", "together": "--together", "finish_by": "--finish-by", "spec.outputs": "--output",
 }
 
 // byFlag puts the flag that the user typed in the place of the field that an error names.

@@ -71,7 +71,7 @@ func (c *logsCmd) ofTask(ctx context.Context, remote *queueclient.Remote, id que
 		task, err = followTask(ctx, remote, id, to)
 	}
 	switch {
-	case err == nil && task.Last == "":
+	case err == nil && !hasRun(&task):
 		return fmt.Errorf("task %d has not run: it %s", id, task.Outcome())
 	case err != nil || c.Follow:
 		return err

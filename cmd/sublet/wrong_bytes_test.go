@@ -117,8 +117,12 @@ func (keptFiles) ReadLogs(_ context.Context, r *pb.ReadLogsRequest) (*pb.ReadLog
 }
 
 func fetchInto(t *testing.T, dir string, state queue.State, last container.ID, outputs ...string) error {
+	return fetchTask(t, dir, queue.Task{State: state, Attempts: queue.Attempts{Last: last}}, outputs...)
+}
+
+func fetchTask(t *testing.T, dir string, task queue.Task, outputs ...string) error {
 	return (&jobFetchCmd{To: dir}).save(t.Context(), &jobReader{
-		job: &queuepb.Job{Outputs: outputs}, tasks: []queue.Task{{State: state, Attempts: queue.Attempts{Last: last}}},
+		job: &queuepb.Job{Outputs: outputs}, tasks: []queue.Task{task},
 		from: &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{keptFiles{}}},
 	})
 }
@@ -151,7 +155,7 @@ func TestFetchFailsForAMissingResultAndNoOldFilePassesForIt(t *testing.T) {
 		want  map[string]string
 	}{
 		{queue.Succeeded, "good", map[string]string{"0.stdout": "new", "0.stderr": "new", "0/model": "new"}},
-		{queue.Failed, "bad", map[string]string{"0.stdout": "new", "0.stderr": "new", "stale/0/model": "old"}},
+		{queue.Failed, "bad", map[string]string{"0.stdout": "new", "0.stderr": "new", "stale/0.stdout": "old", "stale/0/model": "old"}},
 		{queue.Cancelled, "", map[string]string{"stale/0.stdout": "old", "stale/0/model": "old"}},
 		{queue.Running, "good", map[string]string{"stale/0.stdout": "old", "stale/0/model": "old"}},
 	} {

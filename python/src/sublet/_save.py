@@ -1,11 +1,15 @@
 """Writes a task's output to this machine. It gets its name only once all of it has come."""
 
+import errno
+import hashlib
 import os
 import posixpath
 import tarfile
 import tempfile
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
+from typing import BinaryIO
 
 from ._errors import Error, InvalidArgument
 
@@ -15,18 +19,57 @@ def is_archive(name: str) -> bool:
     return name.endswith("/") or "*" in name or "?" in name
 
 
-def save(name: str, packed: bool, to: Path, read: Callable[[Callable[[bytes], object]], None]) -> None:
+def save(name: str, packed: bool, to: Path, read: Callable[[Callable[[bytes], object]], object], *, succeeded: bool = True) -> None:
     """read gives all of the output to the function that it is passed."""
     if packed and to.exists() and not (to.is_dir() and not any(to.iterdir())):
         raise InvalidArgument(f"to: {to} is there already, and {name} needs a new or empty folder")
+    if not (packed or succeeded) and os.path.lexists(to):
+        raise InvalidArgument(f"to: {to} is there already, and is not replaced by the file of a task that did not succeed")
+    changed = [to.parent, *(folder.parent for folder in to.parents if not folder.exists())]
     to.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=to.parent, prefix=".sublet-draft-") as drafts:
+    prefix = f".sublet-save-{hashlib.sha256(os.fsencode(to.name)).hexdigest()[:16]}-"
+    with tempfile.TemporaryDirectory(dir=to.parent, prefix=prefix) as drafts:
         draft = Path(drafts, "file")
-        with draft.open("wb") as file:
-            read(file.write)
-        if packed:
-            draft = _unpack(draft, Path(drafts, "folder"))
-        os.replace(draft, to)
+        with Path(drafts, "unlocked").open("wb") as lock:
+            if _lock(lock):
+                os.rename(lock.name, Path(drafts, "lock"))
+            for other in to.parent.glob(prefix + "*"):
+                with suppress(OSError), (other / "lock").open("r+b") as left:
+                    if _lock(left):  # Its save was killed. It is removed with this one's drafts.
+                        other.rename(Path(drafts, other.name))
+            with draft.open("wb") as file:
+                read(file.write)
+            if packed:
+                draft = _unpack(draft, Path(drafts, "folder"))
+            for written in [draft, *(Path(top, each) for top, folders, files in os.walk(draft) for each in folders + files)]:
+                _sync(written)
+            os.replace(draft, to)
+    for folder in changed:
+        _sync(folder.resolve())
+
+
+def _lock(file: BinaryIO) -> bool:
+    """Returns False if another has the lock, or the system has none."""
+    try:
+        import fcntl
+
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except (ImportError, OSError):
+        return False
+    return True
+
+
+def _sync(path: Path) -> None:
+    if path.is_symlink() or not os.access(path, os.R_OK):  # The task gave it that mode.
+        return
+    opened = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(opened)
+    except OSError as error:
+        if error.errno != errno.EINVAL:  # That is a file system which has no sync for folders.
+            raise
+    finally:
+        os.close(opened)
 
 
 def _unpack(packed: Path, folder: Path) -> Path:

@@ -1,0 +1,151 @@
+package results
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// mostPlans bounds how often an output is laid out anew, since another process has changed the same folder meanwhile.
+const mostPlans = 100
+
+// Check finds the usual obstacles to [Folder.LayOver], before there is an output.
+func (f *Folder) Check(p Place) error {
+	at, err := f.reach(p.folder())
+	if err != nil {
+		return err
+	}
+	if info, err := f.look(p.name); err != nil {
+		return err
+	} else if info != nil && info.IsDir() && !p.packed() {
+		return errors.New("a folder has that name; for a folder, end the name with a slash")
+	}
+	if err := unix.Access(filepath.Join(f.root.Name(), at), unix.W_OK); err != nil {
+		return fmt.Errorf("the folder %s: %w", at, err)
+	}
+	return nil
+}
+
+// LayOver saves an output among what is there, in place of the files that have its names. If any of it can't have its place,
+// none of it gets one, and the error says where it is kept. One may run at a time.
+func (f *Folder) LayOver(p Place, write func(io.Writer) error) error {
+	d, err := f.Draft(p)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	arrived, err := d.receive(p, write)
+	if err != nil {
+		return err
+	}
+	beside := func(kind string) string { return path.Join(path.Dir(d.dir), "sublet-"+kind+"-"+rand.Text()[:8]) }
+	for range mostPlans {
+		o := overlay{Folder: f, replaced: beside("replaced")}
+		if err = o.lay(arrived, p); o.placed {
+			for _, m := range o.in {
+				f.laid[m.to] = true
+			}
+			return err
+		}
+		if raced := errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist); !raced || errors.Is(err, errNotUndone) {
+			break
+		}
+	}
+	kept := beside("unsaved")
+	if lost := f.move(arrived, kept); lost != nil {
+		return errors.Join(err, lost)
+	}
+	return fmt.Errorf("%w, so it is kept as %s", err, kept)
+}
+
+// overlay is one try to lay an output over what is there.
+type overlay struct {
+	*Folder
+
+	replaced string // It has the older files until all new ones are in place. So a kill loses none, and leaves no mix.
+	out, in  []move
+	merged   []mergedFolder // Each comes before those inside it.
+	placed   bool
+}
+
+// mergedFolder is one of the output's, with the one of that name that is there.
+type mergedFolder struct {
+	move
+
+	mode                 fs.FileMode
+	relockFrom, relockTo func(name string) error
+}
+
+func (o *overlay) lay(arrived string, p Place) error {
+	if _, err := o.reach(p.folder()); err != nil {
+		return err
+	}
+	err := o.plan(move{arrived, p.name})
+	if len(o.in) == 1 { // That is one step as it is.
+		o.out = nil
+	}
+	if err == nil {
+		err = o.moveAll(slices.Concat(o.out, o.in))
+	}
+	o.placed = err == nil || errors.Is(err, errNotSynced)
+	if !errors.Is(err, errNotUndone) && !errors.Is(err, errNotSynced) {
+		err = errors.Join(err, o.removeAll(o.replaced))
+	}
+	for _, m := range slices.Backward(o.merged) {
+		err = errors.Join(err, m.relockFrom(m.from), m.relockTo(m.to))
+		if o.placed && m.from != arrived {
+			if unset := o.root.Chmod(m.to, m.mode); !errors.Is(unset, fs.ErrPermission) { // Another user's folder keeps its mode.
+				err = errors.Join(err, unset)
+			}
+		}
+	}
+	return err
+}
+
+func (o *overlay) plan(m move) error {
+	is, err := o.root.Lstat(m.from)
+	if err != nil {
+		return err
+	}
+	was, err := o.look(m.to)
+	switch {
+	case err != nil:
+		return err
+	case was == nil:
+		o.in = append(o.in, m)
+	case was.IsDir() && is.IsDir():
+		return o.merge(m, is, was)
+	case was.IsDir():
+		return fmt.Errorf("%s is a folder here, and is none in the output", m.to)
+	case is.IsDir():
+		return obstacleError{m.to, was.Mode()}
+	case !o.hasLaid(m.to):
+		o.out, o.in = append(o.out, move{m.to, path.Join(o.replaced, m.to)}), append(o.in, m)
+	case !o.same(m.from, m.to):
+		return fmt.Errorf("another output has been saved as %s", m.to)
+	}
+	return nil
+}
+
+func (o *overlay) merge(m move, is, was fs.FileInfo) error {
+	relockFrom, err := o.unlock(m.from, is)
+	relockTo, other := o.unlock(m.to, was)
+	o.merged = append(o.merged, mergedFolder{m, is.Mode(), relockFrom, relockTo})
+	entries, unread := o.movesOfEntries(m.from, m.to)
+	err = errors.Join(err, other, unread)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = o.plan(entries[i])
+	}
+	return err
+}
+
+func (f *Folder) hasLaid(name string) bool {
+	return name != "." && (f.laid[name] || f.hasLaid(path.Dir(name)))
+}

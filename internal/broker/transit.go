@@ -3,6 +3,8 @@ package broker
 import (
 	"cmp"
 	"time"
+
+	"sublet.example/sublet/internal/ledger"
 )
 
 const (
@@ -23,6 +25,9 @@ type transit struct {
 // If the delay lasts, the next one counts in full.
 func (t *transit) date(echo, arrived time.Duration) time.Duration {
 	expected := echo + t.usual
+	if arrived-echo > ledger.EchoLife { // No path that slow is of use, so this starts a burst even if the last was held up too.
+		t.burstAt = arrived
+	}
 	if arrived-expected > heldUpBy {
 		t.burstAt = cmp.Or(t.burstAt, arrived)
 		if (arrived - t.burstAt).Abs() < burstLasts { // A restore of the ledger can put its clock back.

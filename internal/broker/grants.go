@@ -129,7 +129,7 @@ func (l *Link) follow() {
 // changes its lengths.
 func (c *Core) renew(now mono.Time, l *Link) {
 	p := l.pool
-	if l.phase != serving && l.phase != doubted { // A doubt outlasts a lease, and may be groundless.
+	if l.phase != serving && (l.phase != doubted || !l.renews) { // A doubt outlasts a lease, and may be groundless.
 		return
 	}
 	if l.renewable(now) {

@@ -42,6 +42,7 @@ type Link struct {
 	waiting  bool // It is in pool.waiting.
 	lapsed   bool // It is not open, so the feed shows no target.
 	proposed bool // Its attach has gone to the ledger at least once.
+	renews   bool // The ledger knows that it may renew the lease before it is reconciled.
 	pinned   bool // The ledger remembers its pool. See Core.openTo.
 	bound    policy.Bound
 	index    int // In Core.links.
@@ -223,7 +224,10 @@ func (c *Core) beginReconcile(now mono.Time, l *Link, r *link.Report) {
 		l.add(tenant{id: h.ID, request: h.Request, stage: admitted})
 		l.allocated = l.allocated.Add(h.Request)
 	}
-	if !l.lacksKnown(r.Ends) {
+	if l.lacksKnown(r.Ends) {
+		c.queueChange(l, ledger.Change{State: container.Running}) // See Link.renews.
+		c.log.urgent = true
+	} else {
 		l.twinUntil = 0
 	}
 	l.known = nil

@@ -155,7 +155,7 @@ func (c *Core) changed(ch *change, v ledger.Verdict) {
 	if v != ledger.Done {
 		c.drop(l)
 	}
-	if l.phase == closed || ch.State == container.Running {
+	if l.renews = true; l.phase == closed || ch.State == container.Running {
 		return
 	}
 	t := l.tenant(ch.ID)

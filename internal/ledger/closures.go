@@ -78,6 +78,17 @@ func withClosures(old, set []Closure, lift []ClosureKey) (next []Closure, change
 	return append(next, old...), true
 }
 
+// isClosed reports whether a command has closed a node to new work. Its broker may not have heard of that yet.
+func (l *Ledger) isClosed(pool, node string) bool {
+	if len(l.closures) == 0 || l.head.Format < Format5 {
+		return false
+	}
+	return slices.ContainsFunc([]ClosureKey{{FleetStop, ""}, {PoolStop, pool}, {PoolCordon, pool}, {NodeCordon, node}}, func(k ClosureKey) bool {
+		_, found := searchClosures(l.closures, k)
+		return found
+	})
+}
+
 func countCordons(sorted []Closure) int {
 	first, _ := searchClosures(sorted, ClosureKey{Kind: NodeCordon})
 	return len(sorted) - first

@@ -80,7 +80,7 @@ type Reconcile struct {
 	Pool  string // The link's. It changes only the result.
 }
 
-// Change is a node's word on one container.
+// Change is a node's word on one container. One with no ID only says that its link is to renew the lease.
 type Change struct {
 	Epoch   grant.Epoch
 	ID      container.ID

@@ -8,9 +8,10 @@ const (
 	// Format3 is for entries only: the state that they leave is of Format2. It is the newest that release 0.3.0 reads.
 	Format3 = 3
 	Format4 = 4 // Release 0.4.0.
+	Format5 = 5 // Release 0.5.0.
 
 	// Format is the newest.
-	Format = Format4
+	Format = Format5
 )
 
 // takeUp raises the state's format to that of an entry.

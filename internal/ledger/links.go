@@ -31,8 +31,8 @@ type Node struct {
 	Epoch         grant.Epoch
 	Since         grant.Epoch   // Every link from this one on was to the same agent incarnation.
 	Broker        BrokerID      // Zero once the link is fenced.
-	LostAt        time.Duration // Once the link is fenced: when no container can be left on the node. Zero after that.
-	FencedAt      time.Duration // When the link was fenced. In format 2, also when one that may be held back was attached.
+	LostAt        time.Duration // While no link may renew its lease: when no container can be left on the node. Zero after that.
+	FencedAt      time.Duration // Since when it has had no link in use: one was fenced, or one that may be held back was attached.
 	Boot, Part    string        // As in [link.Hello].
 	Reconciled    grant.Epoch   // Format 2. The newest that its agent is known to have had, since any restore.
 	Pool          string        // As in [Attach]. Empty if it last attached in format 1.
@@ -87,8 +87,12 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 	}
 	s, known := l.byName[a.Node]
 	if !known {
+		fresh := Node{Name: a.Node, Machine: a.Machine}
+		if lost, ok := l.lost[a.Node]; ok {
+			fresh.FencedAt = l.nodes.at(lost).FencedAt
+		}
 		l.forgetLost(a.Node)
-		s = l.addNode(Node{Name: a.Node, Machine: a.Machine})
+		s = l.addNode(fresh)
 	}
 	n := l.nodes.edit(s)
 	sameAgent := known && n.Incarnation == a.Incarnation
@@ -107,9 +111,12 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 	if n.Broker != 0 {
 		l.broker(n.Broker).post(n.Epoch, "")
 		l.unindexLink(s)
+		n.LostAt = cmp.Or(n.LostAt, l.leasesEnd())
 	}
+	l.dropWaitIfOlder(n)
 	n.Incarnation, n.Attempt, n.Epoch = a.Incarnation, a.Attempt, grant.Epoch(l.next())
-	n.Broker, n.Boot, n.Part, n.LostAt, n.FencedAt = broker, a.Boot, a.Part, 0, 0
+	n.Broker, n.Boot, n.Part = broker, a.Boot, a.Part
+	l.awaitLoss(s)
 	if n.Pool = a.Pool; !sameAgent {
 		n.Since = n.Epoch
 	}
@@ -156,12 +163,34 @@ func (l *Ledger) detach(epoch grant.Epoch) {
 	}
 }
 
-// fence ends a node's link, and starts the wait after which nothing can be running there.
+// fence ends a node's link, and starts the wait after which nothing can be running there, unless that has begun.
 func (l *Ledger) fence(s slot) {
 	l.unindexLink(s)
 	n := l.nodes.edit(s)
-	n.Broker, n.LostAt, n.FencedAt = 0, l.leasesEnd(), l.head.Now.At
-	heap.Push(&l.losing, deadline{n.LostAt, n.Epoch, s})
+	l.dropWaitIfOlder(n)
+	n.Broker, n.LostAt, n.FencedAt = 0, cmp.Or(n.LostAt, l.leasesEnd()), cmp.Or(n.FencedAt, l.head.Now.At)
+	l.awaitLoss(s)
+}
+
+func (l *Ledger) awaitLoss(s slot) {
+	if n := l.nodes.at(s); n.LostAt != 0 {
+		heap.Push(&l.losing, deadline{n.LostAt, n.Epoch, s})
+	}
+}
+
+// mayRenew ends the wait for a node's loss. A broker renews no lease over a link until the ledger has taken a [Reconcile] or
+// a [Change] of it. So a node that says hello again and again, and gets no further, is lost on time.
+func (l *Ledger) mayRenew(s slot) {
+	if l.nodes.at(s).LostAt != 0 {
+		l.nodes.edit(s).LostAt = 0
+	}
+}
+
+// dropWaitIfOlder is the rule before [Format5], by which each attach ends the wait.
+func (l *Ledger) dropWaitIfOlder(n *node) {
+	if l.head.Format < Format5 {
+		n.LostAt, n.FencedAt = 0, 0
+	}
 }
 
 // leasesEnd returns when a node that loses its link now is surely empty: the link's broker may renew for RenewWindow
@@ -188,12 +217,14 @@ func (l *Ledger) reportLostNodes() {
 		heap.Pop(&l.losing)
 		n := l.nodes.at(d.node)
 		if n.Epoch != d.epoch || n.LostAt != d.at {
-			continue // A new attach cancelled the wait.
+			continue // A new link has ended the wait, or taken it over.
 		}
 		for _, r := range l.liveOn(d.node) {
 			l.end(d.node, r, container.End{Reason: container.NodeLost, Detail: "the node stayed silent until its lease had expired"})
 		}
-		l.markLost(d.node)
+		if l.nodes.edit(d.node).LostAt = 0; n.Broker == 0 {
+			l.markLost(d.node)
+		}
 		lost++
 	}
 }
@@ -232,6 +263,7 @@ func (l *Ledger) reconcile(q *Reconcile) Reconciled {
 	if !open {
 		return Reconciled{Verdict: Fenced}
 	}
+	l.mayRenew(s)
 	for _, e := range q.Ends {
 		l.change(&Change{Epoch: q.Epoch, ID: e.ID, State: container.Ended, End: e.End})
 	}
@@ -282,7 +314,7 @@ func (l *Ledger) missing(node, s slot) {
 	}
 }
 
-// deadline is a fenced link's wait. It is void once the node has another epoch.
+// deadline is the wait for a node's loss. It is void once the node has another epoch.
 type deadline struct {
 	at    time.Duration
 	epoch grant.Epoch

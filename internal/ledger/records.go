@@ -107,6 +107,8 @@ func (l *Ledger) allocate(a *Allocate) Found {
 		return l.addRefused(r, a.Node, a.Refusal)
 	case !open:
 		return l.addRefused(r, a.Node, container.NoLink)
+	case l.isClosed(a.Session.Pool, a.Node):
+		return l.addRefused(r, a.Node, container.GrantClosed)
 	case !l.admits(pool, a.Request):
 		return l.addRefused(r, a.Node, container.PoolFull)
 	}
@@ -186,6 +188,7 @@ func (l *Ledger) change(c *Change) Verdict {
 	if !open {
 		return Fenced
 	}
+	l.mayRenew(n)
 	s, ok := l.unfinished(l.nodes.at(n), c.ID)
 	switch {
 	case !ok:

@@ -94,7 +94,7 @@ func TestASecondColdStartClearsNoSessionOfDoubt(t *testing.T) {
 func TestAWaitForAForgottenLeaseIsTheSameAfterASnapshot(t *testing.T) {
 	for seed := range uint64(10) {
 		a := newAuthor(seed)
-		for range 1000 {
+		for i := 0; i < 1000 || len(a.l.byName) == 0; i++ {
 			a.l.Apply(new(a.entry()))
 		}
 		join := Batch{Join: &api.Broker{Name: "b"}, MaxLease: 2 * time.Minute}
@@ -165,5 +165,5 @@ func TestAnOlderFormatKeepsItsOwnRuleUntilTheNewestIsTakenUp(t *testing.T) {
 	equal(t, "the format", r.Format(), Format2)
 	equal(t, "the wait once it is upgraded", r.lostAfter("n", time.Minute, time.Hour), 67*time.Second)
 	r.Apply(&Entry{Format: Format3, Term: 2, Seed: 111})
-	equal(t, "the format after an entry that was overtaken", r.Format(), Format4)
+	equal(t, "the format after an entry that was overtaken", r.Format(), Format)
 }

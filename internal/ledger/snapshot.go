@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"container/heap"
 	"errors"
 	"fmt"
 	"iter"
@@ -123,10 +122,11 @@ func (ld *Loader) AddNode(n Node) error {
 	switch s := l.addNode(n); {
 	case n.Broker != 0:
 		l.indexLink(s)
+		l.awaitLoss(s)
 	case n.Lost():
 		l.markLost(s)
 	default:
-		heap.Push(&l.losing, deadline{n.LostAt, n.Epoch, s})
+		l.awaitLoss(s)
 	}
 	return nil
 }
@@ -235,9 +235,9 @@ func (l *Ledger) Restart(cluster grant.ClusterID, maxLease time.Duration) {
 		h.OldLeasesEnd = max(h.OldLeasesEnd, h.Now.At+RenewWindow+maxLease)
 	}
 	for _, s := range l.byName {
-		l.fence(s)
 		n := l.nodes.edit(s)
-		n.Since, n.Reconciled = grant.Epoch(h.Counter+1), 0
+		n.Since, n.Reconciled, n.LostAt, n.FencedAt = grant.Epoch(h.Counter+1), 0, 0, 0
+		l.fence(s)
 	}
 	for i := range h.Pools {
 		h.Pools[i].Session += skippedSessions

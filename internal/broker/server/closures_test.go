@@ -93,10 +93,7 @@ func TestNoWorkStartsOnANodeOnceItsCordonHasReturned(t *testing.T) {
 	c.addNodes(6, nil, c.brokers[0])
 	s := c.schedule(c.brokers[0])
 	for i, g := range s.grants(6) {
-		began := time.Now()
 		must(c.as(c.brokers[i%2], pki.Operator).Cordon(t.Context(), &pb.CordonRequest{Nodes: []string{g.GetNode()}}))
-		if time.Since(began) < fanOutTimeout { // It waits no longer for a broker that has stalled.
-			equal(t, g.GetNode(), s.allocate(on(g, "on-"+g.GetNode()))[0].GetOutcome(), pb.Outcome_OUTCOME_REFUSED)
-		}
+		equal(t, g.GetNode(), s.allocate(on(g, "on-"+g.GetNode()))[0].GetOutcome(), pb.Outcome_OUTCOME_REFUSED)
 	}
 }

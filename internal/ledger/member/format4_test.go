@@ -36,7 +36,9 @@ func storyOfFormat4() [][]byte {
 }
 
 func toldInTheirTerms(entries [][]byte) *state {
-	s := newState()
+	head := contentOf(newState().ledger).Head
+	head.Format = ledger.Format4 // Later entries raise it.
+	s := &state{ledger: must(must(ledger.Load(head)).Ledger())}
 	for _, data := range entries {
 		var entry pb.Entry
 		must(0, proto.Unmarshal(data, &entry))
@@ -45,10 +47,11 @@ func toldInTheirTerms(entries [][]byte) *state {
 	return s
 }
 
-func TestSavedSamplesOfFormat4Open(t *testing.T) {
-	const entryFile, snapshotFile, backupFile = "testdata/entry-v4-%d.bin", "testdata/snapshot-v4.bin", "testdata/backup-v4.gz"
-	entries := storyOfFormat4()
-	if *writeSamples {
+// samplesOf returns the ledger that each kind of sample of a format gives.
+func samplesOf(format uint32, entries [][]byte) map[string]*ledger.Ledger {
+	v := fmt.Sprint("v", format)
+	entryFile, snapshotFile, backupFile := "testdata/entry-"+v+"-%d.bin", "testdata/snapshot-"+v+".bin", "testdata/backup-"+v+".gz"
+	if *writeSamples && format == ledger.Format {
 		for i, entry := range entries {
 			must(0, os.WriteFile(fmt.Sprintf(entryFile, i), entry, 0o600))
 		}
@@ -64,7 +67,11 @@ func TestSavedSamplesOfFormat4Open(t *testing.T) {
 	var loaded state
 	must(0, loaded.Restore(bytes.NewReader(must(os.ReadFile(snapshotFile)))))
 	backup := must(ReadBackup(bytes.NewReader(must(os.ReadFile(backupFile)))))
-	for from, l := range map[string]*ledger.Ledger{"the entries": toldInTheirTerms(entries).ledger, "the snapshot": loaded.ledger, "the backup": backup} {
+	return map[string]*ledger.Ledger{"the entries": toldInTheirTerms(entries).ledger, "the snapshot": loaded.ledger, "the backup": backup}
+}
+
+func TestSavedSamplesOfFormat4Open(t *testing.T) {
+	for from, l := range samplesOf(ledger.Format4, storyOfFormat4()) {
 		checkStory(t, l)
 		h := contentOf(l).Head
 		n, _ := l.Node("n2")

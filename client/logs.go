@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/api/ticket"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
@@ -26,16 +27,17 @@ func NewBrokers(addresses []string, config *tls.Config, dial DialFunc) *Brokers 
 
 // NewOperators is NewBrokers for the operator's API.
 func NewOperators(addresses []string, config *tls.Config, dial DialFunc) *Servers[subletv1connect.OperatorServiceClient] {
-	return newServers(addresses, config, dial, subletv1connect.NewOperatorServiceClient)
+	return newServers(addresses, config, dial, subletv1connect.NewOperatorServiceClient, ticket.Option())
 }
 
 func newServers[C any](
 	addresses []string, config *tls.Config, dial DialFunc, newClient func(connect.HTTPClient, string, ...connect.ClientOption) C,
+	options ...connect.ClientOption,
 ) *Servers[C] {
 	s := &Servers[C]{Patience: 5 * time.Second}
 	h := HTTPClient(config, dial)
 	for _, address := range addresses {
-		s.Clients = append(s.Clients, newClient(h, "https://"+address))
+		s.Clients = append(s.Clients, newClient(h, "https://"+address, options...))
 	}
 	return s
 }

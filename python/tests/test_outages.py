@@ -8,6 +8,7 @@ import subprocess
 import time
 import unittest
 from typing import ClassVar, TypeVar
+from unittest import mock
 
 import rig
 
@@ -81,3 +82,21 @@ class Outages(unittest.TestCase):
 
         self.assertEqual(rig.until("a wait sees the end", has_ended).state, "cancelled")
         self.assertRaises(sublet.NotFound, client.wait, job.id + 1_000_000, timeout=float("inf"))
+
+    def test_every_failure_of_a_call_with_a_key_gives_that_key(self) -> None:
+        client = self.enter(sublet.Client(NO_BROKER, rig.CERTS["ads"], patience=0))
+        for sizes in [2 << 20], [600 << 10] * 2:  # One is uploaded as it is read, and the others once they are found not to fit.
+            with self.assertRaises(sublet.Unavailable) as caught:
+                client.submit(["work"], files={f"part{i}": bytes(size) for i, size in enumerate(sizes)}, key="mine")
+            self.assertEqual(caught.exception.key, "mine")
+        with self.assertRaises(sublet.Unavailable) as caught:
+            client.retry(1)
+        self.assertTrue(caught.exception.key)
+
+    def test_a_late_copy_of_a_request_undoes_no_later_call(self) -> None:
+        with mock.patch.object(_transport, "_post", wraps=_transport._post) as sent:
+            self.ads.delete_secret("token")
+        self.ads.set_secret("token", "new")
+        for late in sent.call_args_list:
+            _transport._post(*late.args)
+        self.assertEqual([secret.name for secret in self.ads.secrets()], ["token"])

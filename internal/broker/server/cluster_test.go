@@ -18,6 +18,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/api/ticket"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/lab/kit/reserve"
@@ -180,12 +181,22 @@ func (c *cluster) as(b *testBroker, role pki.Role, pools ...string) *user {
 func (c *cluster) with(b *testBroker, config *tls.Config) *user {
 	h, url := client.HTTPClient(config, nil), "https://"+b.Address
 	c.t.Cleanup(h.CloseIdleConnections)
-	return &user{peer{rpc.NewSchedulerServiceClient(h, url, connect.WithGRPC()), rpc.NewOperatorServiceClient(h, url), nil, nil}, h, url}
+	return &user{peer{rpc.NewSchedulerServiceClient(h, url, connect.WithGRPC()), rpc.NewOperatorServiceClient(h, url, ticket.Option()), nil, nil}, h, url}
 }
 
-// post makes a call as curl would.
+// post makes a call as curl would, and again if it is given a ticket.
 func (u *user) post(procedure, body string) (int, string) {
-	return read(u.http.Post(u.url+procedure, "application/json", strings.NewReader(body)))
+	for held := ""; ; {
+		request := must(http.NewRequestWithContext(context.Background(), http.MethodPost, u.url+procedure, strings.NewReader(body)))
+		request.Header.Set("Content-Type", "application/json")
+		request.Header.Set(ticket.Header, held)
+		reply, err := u.http.Do(request)
+		status, text := read(reply, err)
+		if status != http.StatusConflict || reply.Header.Get(ticket.Header) == "" {
+			return status, text
+		}
+		held = reply.Header.Get(ticket.Header)
+	}
 }
 
 // scheduler holds a session of the default pool, and beats until the test ends.

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/api/ticket"
 	"sublet.example/sublet/internal/ledger"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -19,9 +20,10 @@ const changeQueue = 6 * time.Second
 
 // command is an operator's change of the policy, or of the closures beside it.
 type command struct {
-	note   string
-	plan   func(policies) (ledger.SetPolicy, error)
-	urgent bool // It waits behind no other change.
+	note    string
+	plan    func(policies) (ledger.SetPolicy, error)
+	urgent  bool // It waits behind no other change.
+	resumes bool // It lifts a stop, so it needs a ticket even if its caller asks for none.
 
 	// wantedAt is a time on the ledger's clock at or after which the caller wanted the change, once the ledger has been read.
 	// The leader lets it undo no command from after then.
@@ -50,6 +52,9 @@ func (s *server) changePolicy(ctx context.Context, c command) (*pb.PolicyRespons
 		if err != nil {
 			return nil, err
 		}
+		if ticket.Of(ctx) != "" {
+			return nil, history.refuseWithTicket()
+		}
 		if who := callerOf(ctx); !who.stillWaits(ctx) {
 			s.warn("a command was held up on its way, and is dropped since a later one has been given", "by", who.Name, "note", c.note)
 			return nil, errOvertaken
@@ -72,7 +77,16 @@ func (s *server) tryCommand(ctx context.Context, c *command) (ledger.Verdict, le
 	if err != nil {
 		return 0, ledger.Policy{}, err
 	}
-	if c.wantedAt == nil {
+	if held := ticket.Of(ctx); held != "" || c.resumes {
+		at, ok := history.timeOf(held)
+		if !ok {
+			if held == "" {
+				s.warn("a resume has no ticket, and is refused since it may have been held up on its way", "by", callerOf(ctx).Name)
+			}
+			return 0, ledger.Policy{}, history.refuseWithTicket()
+		}
+		c.wantedAt = &at
+	} else if c.wantedAt == nil {
 		c.wantedAt = new(callerOf(ctx).wantedFrom(history.readAt))
 	}
 	change, err := c.plan(history)

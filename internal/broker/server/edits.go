@@ -105,7 +105,9 @@ func (s *server) edit(ctx context.Context, e edit) (*pb.PolicyResponse, error) {
 		}
 		return e.plan(h.inForce(), closures, now)
 	}
-	changed, err := s.changePolicy(ctx, command{note: noted(container.Clip(what), e.reason), plan: plan, urgent: e.stopSwitch && !e.lift})
+	changed, err := s.changePolicy(ctx, command{
+		note: noted(container.Clip(what), e.reason), plan: plan, urgent: e.stopSwitch && !e.lift, resumes: e.stopSwitch && e.lift,
+	})
 	if err == nil && !e.lift {
 		s.awaitBrokers(ctx, changed.GetPolicy().GetVersion())
 	}
@@ -113,7 +115,7 @@ func (s *server) edit(ctx context.Context, e edit) (*pb.PolicyResponse, error) {
 }
 
 // awaitBrokers returns once each broker that answers has a version of the policy, which comes with its next tick. Until then it
-// would start work on a node that the version closes. It waits only briefly, since the change is made either way.
+// shows the nodes as open. It waits only briefly, since the ledger refuses new work on them either way.
 func (s *server) awaitBrokers(ctx context.Context, version uint64) {
 	const askEvery = broker.TickEvery / 4
 	ctx, cancel := context.WithTimeout(ctx, fanOutTimeout)

@@ -13,6 +13,7 @@ import (
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
@@ -25,6 +26,7 @@ type policies struct {
 	versions []ledger.Policy     // Oldest first. The last is in force.
 	pools    []ledger.PoolStatus // Also those that have left the policy, whose containers may run on.
 	readAt   api.Stamp
+	cluster  grant.ClusterID
 }
 
 func (h policies) inForce() ledger.Policy { return h.versions[len(h.versions)-1] }
@@ -49,7 +51,7 @@ func (s *server) policies(ctx context.Context) (policies, error) {
 	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	overview, err := s.ledger.Overview(ctx)
-	return policies{overview.Policies, overview.Pools, overview.Now}, err
+	return policies{overview.Policies, overview.Pools, overview.Now, overview.Cluster}, err
 }
 
 func policyTo(p ledger.Policy) *pb.Policy {

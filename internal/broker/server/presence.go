@@ -18,6 +18,7 @@ import (
 // A request can arrive long after its caller has given up and gone on to other commands, as TCP resends what a closed socket
 // still holds. No request says when it was sent, but it is no older than its connection. So a change that would undo a command
 // from since then is made only if its caller is still waiting for the answer, which makes it the later of the two.
+// That is for callers who take no tickets. It can't see past a proxy.
 
 // freshFor is how long the caller on a new connection of HTTP/1.1, which has no ping, is taken to be waiting.
 const freshFor = time.Second

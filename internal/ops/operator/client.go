@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/api/ticket"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ops/explain"
@@ -41,7 +42,8 @@ func New(addresses []string, config *tls.Config) *Client {
 	c, h := new(Client), client.HTTPClient(config, nil)
 	for _, address := range addresses {
 		url := "https://" + address
-		c.brokers.Clients = append(c.brokers.Clients, Broker{rpc.NewOperatorServiceClient(h, url), rpc.NewSchedulerServiceClient(h, url), address, h})
+		operator := rpc.NewOperatorServiceClient(h, url, ticket.Option())
+		c.brokers.Clients = append(c.brokers.Clients, Broker{operator, rpc.NewSchedulerServiceClient(h, url), address, h})
 	}
 	return c
 }

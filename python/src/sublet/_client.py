@@ -8,7 +8,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from datetime import date, datetime, timedelta, timezone
 from datetime import time as time_of_day
@@ -156,15 +156,16 @@ class Client:
             raise InvalidArgument("tasks: must be a list; for a number of tasks, give array")
         _spec.expect("workdir", workdir, str)
         places, uploader = _spec.Places(image, workdir), Uploader(self._transport.call, team)
-        shared, shared_stdin = _spec.files("files", files, places, uploader), _spec.content("stdin", stdin)
-        taken = {_spec.landing(file["path"]) for file in shared}
-        listed = [] if tasks is None else [_spec.task(i, task, places, uploader, taken, bool(shared_stdin)) for i, task in enumerate(tasks)]
+        key = key or token_hex(16)
+        with _repeatable(key, "added"):  # These upload. An earlier call with the key may have added the job.
+            shared, shared_stdin = _spec.files("files", files, places, uploader), _spec.content("stdin", stdin)
+            taken = {_spec.landing(file["path"]) for file in shared}
+            listed = [] if tasks is None else [_spec.task(i, task, places, uploader, taken, bool(shared_stdin)) for i, task in enumerate(tasks)]
         if tasks is not None and not listed:
             raise InvalidArgument("tasks: is empty")
         if array == 0:
             raise InvalidArgument("array: must be at least 1")
         argv, outputs = _spec.words("command", command), _spec.words("outputs", outputs)
-        key = key or token_hex(16)
         request: JSON = {
             "key": key,
             "name": name,
@@ -209,13 +210,11 @@ class Client:
         }
         # An older scheduler refuses a field that it does not know, even if that is null.
         request["spec"] = {field: value for field, value in request["spec"].items() if value is not None}
-        uploader.finish(request)
-        try:
+        if any("{index}" in output for output in outputs):  # A scheduler of 0.3.0 refuses this field, and would lose such an output.
+            request.setdefault("first_index", 0)
+        with _repeatable(key, "added"):
+            uploader.finish(request)
             return self._job("SubmitJob", request, adds=True)
-        except Unavailable as error:
-            doubt = Unavailable(f"{error}. The job may have been added: repeat the call with key={key!r}")
-            doubt.key = key
-            raise doubt from None
 
     def job(self, job: Job | int) -> Job:
         """Returns a job as it is now, unless its stale says otherwise."""
@@ -256,7 +255,9 @@ class Client:
 
         It does so once, however often the call has to be tried. A later call with the same key changes nothing.
         """
-        return self._job("RetryJob", {"id": _id(job), "key": key or token_hex(16), "memory_bytes": _options.memory("memory", memory)})
+        key = key or token_hex(16)
+        with _repeatable(key, "retried"):
+            return self._job("RetryJob", {"id": _id(job), "key": key, "memory_bytes": _options.memory("memory", memory)}, adds=True)
 
     def describe_job(self, job: Job | int) -> JobDescription:
         """Returns a job's spec without its secrets, and what its attempts have used."""
@@ -467,6 +468,17 @@ class Client:
                     offset += len(piece)
         if dropped:
             raise Truncated(f"{what}: the node dropped {dropped} bytes; this error's data has the rest")
+
+
+@contextmanager
+def _repeatable(key: str, done: str) -> Iterator[None]:
+    """Gives an Unavailable the key with which its call is safe to repeat."""
+    try:
+        yield
+    except Unavailable as error:
+        doubt = Unavailable(f"{error}. The job may have been {done}: repeat the call with key={key!r}")
+        doubt.key = key
+        raise doubt from None
 
 
 def _read_ahead(read: Callable[[int], JSON], offset: int, size: int) -> Iterator[bytes]:

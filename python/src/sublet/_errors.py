@@ -35,7 +35,7 @@ class Unavailable(Error):
     """No scheduler gave an answer in time. The call may have taken effect."""
 
     key: str | None = None
-    """Set by submit. Repeating the call with this key returns the job if there is one, and else submits it."""
+    """Set by submit and retry. Repeating the call with this key does its work only if that is yet to be done."""
 
 
 class Truncated(Error):

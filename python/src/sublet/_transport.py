@@ -39,6 +39,9 @@ _PAUSE = 0.2
 _LIMIT_PATIENCE = 2.0
 """A rate limit passes within a second. A limit that outlasts this, such as a full queue, is the caller's to handle."""
 
+_TICKET = "Sublet-Ticket"
+"""A call that could undo a later one is refused with this header, and counts only when repeated with it. So a late copy does nothing."""
+
 _ADDRESS = re.compile(r"(?:\[([0-9A-Fa-f:.]+)\]|([\w.-]+)):(\d{1,5})")
 _REFUSALS: dict[str, type[Error]] = {
     "invalid_argument": InvalidArgument,
@@ -136,12 +139,12 @@ def _pool(address: str, identity: _Identity) -> _Pool:
     )
 
 
-def _ask(pool: _Pool, method: str, body: bytes) -> JSON:
+def _post(pool: _Pool, method: str, body: bytes, ticket: str) -> "urllib3.BaseHTTPResponse":
     pieces = [body[at : at + _PIECE] for at in range(0, len(body), _PIECE)]
-    headers = {"Content-Type": "application/json", "Content-Length": str(len(body))}
+    headers = {"Content-Type": "application/json", "Content-Length": str(len(body)), _TICKET: ticket}
     timeout = urllib3.Timeout(connect=_CONNECT, read=_SILENCE + min(len(body), _MOST_UNSEEN) // _SLOWEST_LINK)
     try:
-        reply = pool.urlopen("POST", "/" + method, body=pieces, headers=headers, timeout=timeout, pool_timeout=5)
+        return pool.urlopen("POST", "/" + method, body=pieces, headers=headers, timeout=timeout, pool_timeout=5)
     except urllib3.exceptions.HTTPError as error:
         cause = error.__cause__ or error.__context__ or error
         if isinstance(cause, ssl.SSLCertVerificationError):
@@ -149,6 +152,12 @@ def _ask(pool: _Pool, method: str, body: bytes) -> JSON:
         if isinstance(cause, ssl.SSLError) and "CERTIFICATE" in (cause.reason or ""):
             raise CertificateError("it refuses this certificate, as expired, revoked or of another cluster") from error
         raise Unavailable(str(cause)) from error
+
+
+def _ask(pool: _Pool, method: str, body: bytes) -> JSON:
+    reply = _post(pool, method, body, "new")
+    while ticket := reply.headers.get(_TICKET):
+        reply = _post(pool, method, body, ticket)
     if reply.status == 200:
         return cast(JSON, json.loads(reply.data))
     if reply.headers.get("Content-Type") != "application/json":

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/api/ticket"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/queue"
@@ -57,8 +58,9 @@ func NewRemote(addresses []string, config *tls.Config) *Remote {
 	h := client.HTTPClient(config, nil)
 	for _, address := range addresses {
 		r.Clients = append(r.Clients, API{
-			schedulerv1connect.NewQueueServiceClient(h, "https://"+address), schedulerv1connect.NewJobServiceClient(h, "https://"+address),
-			schedulerv1connect.NewDataServiceClient(h, "https://"+address),
+			schedulerv1connect.NewQueueServiceClient(h, "https://"+address, ticket.Option()),
+			schedulerv1connect.NewJobServiceClient(h, "https://"+address, ticket.Option()),
+			schedulerv1connect.NewDataServiceClient(h, "https://"+address, ticket.Option()),
 		})
 		r.Logs.Clients = append(r.Logs.Clients, subletv1connect.NewSchedulerServiceClient(h, "https://"+address))
 		r.Execs.Clients = append(r.Execs.Clients, subletv1connect.NewExecServiceClient(h, "https://"+address))

@@ -99,7 +99,7 @@ func (s dataService) changeSecret(ctx context.Context, named, name string, value
 	if err != nil {
 		return false, err
 	}
-	if older := t.log.Load().OlderVoter(); older != "" { // It would store the change without the secret.
+	if older := t.voterOf030(); older != "" { // It would store the change without the secret.
 		return false, fmt.Errorf("a secret %w: upgrade %s first", errNeedsUpgrade, older)
 	}
 	row := &pb.SecretRow{Value: value, Secret: &pb.Secret{Team: team, Name: name, SetBy: OwnerOf(callerOf(ctx)), SetAt: timestamppb.Now()}}
@@ -122,7 +122,7 @@ func (t *term) checkNeeds(ctx context.Context, owner string, needs queue.Needs) 
 	if !needs.Any() {
 		return nil
 	}
-	if older := t.log.Load().OlderVoter(); older != "" {
+	if older := t.voterOf030(); older != "" {
 		return fmt.Errorf("a secret, a folder, a glob or a large file %w: upgrade %s first", errNeedsUpgrade, older)
 	}
 	if needs.Clash != "" {

@@ -90,6 +90,7 @@ type Scheduler struct {
 	diskSpace  func(dir string) (free, size grant.Bytes, err error)
 	submitting *semaphore.Weighted
 	live       *liveUsage
+	tickets    tickets
 	paused     atomic.Bool
 	gap        atomic.Bool  // It has found its queue behind the ledger.
 	heardAt    atomic.Int64 // A mono.Time: when a broker last answered.

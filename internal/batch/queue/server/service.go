@@ -40,7 +40,7 @@ const (
 
 // serve runs the API until ctx ends.
 func (s *Scheduler) serve(ctx context.Context) error {
-	options := connect.WithHandlerOptions(jsoncodec.Option(), connect.WithReadMaxBytes(apipb.MaxMessage),
+	options := connect.WithHandlerOptions(jsoncodec.Option(), s.checkTickets(), connect.WithReadMaxBytes(apipb.MaxMessage),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(refuseUnknown)),
 		connect.WithCompression("gzip", nil, nil)) // A request is charged by its size on the wire.
 	output := outputService{s}

@@ -160,7 +160,9 @@ class Client:
         with _repeatable(key, "added"):  # These upload. An earlier call with the key may have added the job.
             shared, shared_stdin = _spec.files("files", files, places, uploader), _spec.content("stdin", stdin)
             taken = {_spec.landing(file["path"]) for file in shared}
-            listed = [] if tasks is None else [_spec.task(i, task, places, uploader, taken, bool(shared_stdin)) for i, task in enumerate(tasks)]
+            listed = (
+                [] if tasks is None else [_spec.task(i, task, places, uploader, taken, bool(shared_stdin)) for i, task in enumerate(tasks)]
+            )
         if tasks is not None and not listed:
             raise InvalidArgument("tasks: is empty")
         if array == 0:

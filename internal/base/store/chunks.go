@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -10,16 +11,20 @@ import (
 	"io"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"sublet.example/sublet/container"
 )
 
 // A chunk's folder has copies of it, under random names that are never used again. So a delete that arrives late can't
 // remove a later upload. Beside a copy there may be a mark that retires it: tasks still read it, but no new one may count on it.
+// Another mark has the time since which no scheduler has seen a use of the chunk, so that this outlasts a change of leader.
 const (
 	inputsDir   = "v1/inputs"
 	retiredMark = ".retired"
+	idleMark    = "idle." // Unix seconds follow.
 )
 
 // ErrNoChunk is not worth another try.
@@ -66,7 +71,31 @@ func (s *Store) HasChunk(ctx context.Context, storeID string, at ChunkPlace) (bo
 	if has && err == nil && storeID != "" {
 		err = s.checkID(ctx, storeID)
 	}
+	for _, name := range names {
+		if has && err == nil && strings.HasPrefix(name, idleMark) {
+			err = s.bucket.Delete(ctx, at.object(name))
+		}
+	}
 	return has && err == nil, err
+}
+
+// MarkIdle returns the time of its first call since HasChunk last found the chunk, on any scheduler.
+func (s *Store) MarkIdle(ctx context.Context, storeID string, at ChunkPlace) (since time.Time, _ error) {
+	names, err := s.bucket.List(ctx, string(at))
+	if err := cmp.Or(err, s.checkID(ctx, storeID)); err != nil {
+		return since, err
+	}
+	var newest int64
+	for _, name := range names {
+		if text, isMark := strings.CutPrefix(name, idleMark); isMark {
+			seconds, _ := strconv.ParseInt(text, 10, 64) // One with no number counts for nothing.
+			newest = max(newest, seconds)
+		}
+	}
+	if newest > 0 {
+		return time.Unix(newest, 0), nil
+	}
+	return time.Now(), s.putBytes(ctx, at.object(fmt.Sprint(idleMark, time.Now().Unix())), nil)
 }
 
 // PutChunk adds a copy, if the store has that id. Only a folder must wait to hear of one, since its mount may have failed.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/mono"
 )
@@ -155,4 +157,19 @@ func TestAFolderThatWasReadFromAFailingDiskReplacesNoCheckpoint(t *testing.T) {
 	if step := begin(t, s, "last").found; step != "first" || !errors.Is(err, failed) {
 		t.Errorf("the save gave %v, and the checkpoint is that of %q", err, step)
 	}
+}
+
+func TestAWriteThatTheStoreCarriesOutLateLeavesNothingOfADeletedTask(t *testing.T) {
+	m, held := new(memory), new(memory)
+	s := New(m)
+	last := begin(t, s, "last")
+	check(t, New(held).putPulse(t.Context(), last.Attempt), last.save(t, s), s.DeleteCheckpoint(t.Context(), "task"))
+	for name, content := range held.objects.Range {
+		m.objects.Store(name, content)
+	}
+	var broken error
+	if left := m.checkpoints(); len(left) > 0 {
+		broken = fmt.Errorf("the store has %v", left)
+	}
+	knownbug.Shows(t, "late-write-outlives-checkpoint", `^the store has \[\S+\.last\.pending\]$`, broken)
 }

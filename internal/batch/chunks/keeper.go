@@ -27,6 +27,8 @@ const (
 	// Grace is how long an unused chunk stays. It bounds the time from a job's first upload to its submission.
 	Grace      = 6 * time.Hour
 	sweepEvery = time.Hour
+	// firstSweep is early in a term, since that may be short, but after the work of a takeover.
+	firstSweep = 5 * time.Minute
 	// callsAtOnce bounds the calls to the store of one check or sweep.
 	callsAtOnce = 32
 )
@@ -170,7 +172,7 @@ func (k *Keeper) Require(ctx context.Context, team string, chunks []container.Ch
 
 // KeepSweeping deletes unused chunks until ctx ends.
 func (k *Keeper) KeepSweeping(ctx context.Context, log *slog.Logger) {
-	for k.open != nil && mono.Sleep(ctx, sweepEvery) == nil {
+	for pause := firstSweep; k.open != nil && mono.Sleep(ctx, pause) == nil; pause = sweepEvery {
 		if err := k.sweep(ctx); err != nil && ctx.Err() == nil {
 			log.Warn("the inputs of finished tasks can't be deleted from the store yet", "cause", err)
 		}
@@ -194,12 +196,41 @@ func (k *Keeper) sweep(ctx context.Context) error {
 			return err
 		}
 	}
+	unmarked := k.inherit(ctx, s, places, named)
 	var deleting errgroup.Group
 	deleting.SetLimit(callsAtOnce)
 	for _, at := range k.unused(places, named, cutoff) {
 		deleting.Go(func() error { return k.delete(ctx, s, at) })
 	}
-	return deleting.Wait()
+	return cmp.Or(deleting.Wait(), unmarked)
+}
+
+// inherit takes from the store the last use of each chunk that is new to this term, and that no spec names.
+func (k *Keeper) inherit(ctx context.Context, s *store.Store, places []store.ChunkPlace, named map[container.Chunk]bool) error {
+	marking, ctx := errgroup.WithContext(ctx)
+	marking.SetLimit(callsAtOnce)
+	for _, at := range places {
+		if named[at.Chunk()] || k.knows(at) {
+			continue
+		}
+		marking.Go(func() error {
+			since, err := s.MarkIdle(ctx, k.expected(), at)
+			k.mu.Lock()
+			defer k.mu.Unlock()
+			if _, usedMeanwhile := k.uses[at]; err == nil && !usedMeanwhile {
+				k.uses[at] = use{at: since}
+			}
+			return err
+		})
+	}
+	return marking.Wait()
+}
+
+func (k *Keeper) knows(at store.ChunkPlace) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	_, known := k.uses[at]
+	return known
 }
 
 // unused forgets the chunks whose last use was before cutoff, and returns those of them that are in the store.
@@ -225,10 +256,7 @@ func (k *Keeper) delete(ctx context.Context, s *store.Store, at store.ChunkPlace
 	if err := k.queue.ConfirmLead(ctx); err != nil {
 		return err
 	}
-	k.mu.Lock()
-	_, usedAgain := k.uses[at]
-	k.mu.Unlock()
-	if usedAgain {
+	if k.knows(at) { // It has been used again.
 		return nil
 	}
 	return remove()

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/base/store/bucket"
 )
@@ -148,4 +151,44 @@ func TestASweepDeletesNothingOfAnotherCluster(t *testing.T) {
 			l.wantRead("after the sweeps of a scheduler that expects the id '"+id+"'", nil)
 		})
 	}
+}
+
+// shortTerms has leaders follow each other every ten minutes.
+func (l *leader) shortTerms(span time.Duration) {
+	for began := time.Now(); time.Since(began) < span; {
+		id := l.expected()
+		l.Keeper = NewKeeper(l.open, "pool", l)
+		l.Expect(id)
+		l.sweepFor(9 * time.Minute)
+	}
+}
+
+func TestAChunksGraceRunsOnThroughChangesOfLeader(t *testing.T) {
+	lead(t, func(l *leader) {
+		l.shortTerms(Grace - time.Hour)
+		l.check(submit(l.Keeper, "ads"))
+		l.shortTerms(Grace)
+		l.wantRead("within the grace of its last use", nil)
+		l.shortTerms(time.Hour)
+		if left, err := os.ReadDir(l.dir + "/v1/inputs/pool"); len(left) > 0 || err != nil {
+			t.Errorf("%v is left: %v", left, err)
+		}
+	})
+}
+
+// bottomless is a bucket that takes every write, and keeps none.
+type bottomless struct{ store.Bucket }
+
+func (bottomless) Put(context.Context, string, io.Reader, int64) error { return nil }
+func (bottomless) List(context.Context, string) ([]string, error)      { return nil, nil }
+
+func TestOneTeamCantFillTheStoreWithInputs(t *testing.T) {
+	k, full := NewKeeper(func() (*store.Store, error) { return store.New(bottomless{}), nil }, "pool", nil), make([]byte, container.MaxChunk)
+	broken := errors.New("it staged a TiB, and submitted nothing")
+	for i := 0; i < 1<<40/container.MaxChunk && broken != nil; i++ {
+		if k.Put(t.Context(), "ads", container.ChunkOf(fmt.Append(nil, i)), full) != nil {
+			broken = nil
+		}
+	}
+	knownbug.Shows(t, "staged-inputs-have-no-quota", "^it staged a TiB", broken)
 }

@@ -232,6 +232,29 @@ func TestTheCheckpointsOfRelease030Open(t *testing.T) {
 	}
 }
 
+// Those of 0.4.0 have no checksum.
+func TestTheCheckpointsOfLaterReleasesOpen(t *testing.T) {
+	for _, release := range []string{"0.4.0", "0.5.0"} {
+		dir := t.TempDir()
+		check(t, os.CopyFS(dir, os.DirFS("testdata/"+release)))
+		r := begin(t, open(t, dir), "task", "next", t.TempDir())
+		if got, err := os.ReadFile(filepath.Join(r.dir, "latest")); r.found != "first" || !bytes.Equal(got, append(make([]byte, 64<<10), "end"...)) {
+			t.Errorf("%s: step %q, and %d bytes: %v", release, r.found, len(got), err)
+		}
+	}
+}
+
+func TestAnIdleInputOfRelease050Opens(t *testing.T) {
+	dir, at := t.TempDir(), store.PlaceOf("default", "ads", container.ChunkOf([]byte("input")))
+	check(t, os.CopyFS(dir, os.DirFS("testdata/0.5.0")))
+	s := open(t, dir)
+	id, unread := s.ID(t.Context())
+	since, err := s.MarkIdle(t.Context(), id, at)
+	if check(t, unread, err, s.ReadChunk(t.Context(), at, new(bytes.Buffer))); since.Unix() != 946684800 {
+		t.Errorf("it has been idle since %v", since)
+	}
+}
+
 func TestABadStoreIsRefusedByName(t *testing.T) {
 	for location, want := range map[string]string{
 		filepath.Join(t.TempDir(), "missing"): "no such file", "gs://b": "must be a folder", "s3://": "no bucket",

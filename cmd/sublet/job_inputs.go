@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"os"
 	"path"
@@ -89,16 +90,24 @@ type ownInputs func(index int) ([]input, error)
 
 func (c *jobSubmitCmd) ownInputs() ownInputs {
 	flags := slices.DeleteFunc(slices.Clone(c.File), func(flag string) bool { return !isIndexed(flag) })
-	if len(flags) == 0 {
+	if len(flags) == 0 && !c.stdinIsIndexed() {
 		return nil
 	}
 	return func(index int) ([]input, error) {
-		filled := make([]string, len(flags))
+		fill, filled := strings.NewReplacer(indexMark, strconv.Itoa(index)).Replace, make([]string, len(flags))
 		for i, flag := range flags {
-			filled[i] = strings.ReplaceAll(flag, indexMark, strconv.Itoa(index))
+			filled[i] = fill(flag)
 		}
-		return c.files(filled)
+		inputs, err := c.files(filled)
+		if c.stdinIsIndexed() {
+			inputs = append(inputs, input{local: fill(*c.Stdin)})
+		}
+		return inputs, err
 	}
+}
+
+func (c *jobSubmitCmd) stdinIsIndexed() bool {
+	return c.Stdin != nil && strings.Contains(*c.Stdin, indexMark)
 }
 
 func (c *jobSubmitCmd) inputs() (*jobInputs, error) {
@@ -106,7 +115,7 @@ func (c *jobSubmitCmd) inputs() (*jobInputs, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.Stdin != nil {
+	if c.Stdin != nil && !c.stdinIsIndexed() {
 		inputs = append(inputs, input{local: *c.Stdin})
 	}
 	if piped := countPiped(inputs); piped > 1 || piped == 1 && c.Tasks != nil && *c.Tasks == "-" {
@@ -140,6 +149,7 @@ func (c *specFlags) place(flag, name string) (string, error) {
 // addShared reads files into a spec, whose tasks will have some place.
 func addShared(ctx context.Context, up *uploader, spec *v1.Spec, place container.Place, inputs []input) error {
 	for _, in := range inputs {
+		in.notePipe(spec)
 		if err := in.readInto(ctx, up, &spec.Files, &spec.Stdin); err != nil {
 			return err
 		}
@@ -183,6 +193,12 @@ func moveToStore(up *uploader, files []*v1.File, excess int, why string) error {
 
 // addInputs puts the files that all tasks share in the job's spec, and the others in each task. Only what does not fit there goes to the store.
 func addInputs(ctx context.Context, up *uploader, m *pb.SubmitJobRequest, inputs *jobInputs) error {
+	if inputs.own != nil {
+		first, _ := inputs.own(int(m.GetFirstIndex())) // addOwn reports the error.
+		for _, in := range first {
+			in.notePipe(m.GetSpec())
+		}
+	}
 	if err := addShared(ctx, up, m.GetSpec(), inAJob, inputs.common); err != nil {
 		return err
 	}
@@ -264,6 +280,22 @@ func distinctPaths(files []*v1.File, taken map[string]bool) (map[string]bool, er
 		paths[at] = true
 	}
 	return paths, nil
+}
+
+// notePipe has a task get its standard input as a pipe, unless that comes from a regular file.
+func (in input) notePipe(spec *v1.Spec) {
+	if in.path != "" {
+		return
+	}
+	info, err := os.Stdin.Stat()
+	if in.local != "-" {
+		info, err = os.Stat(in.local)
+	}
+	if err == nil && !info.Mode().IsRegular() { // The read reports an error.
+		labels := map[string]string{container.StdinLabel: container.StdinPipe}
+		maps.Copy(labels, spec.GetLabels())
+		spec.Labels = labels
+	}
 }
 
 func (in input) readInto(ctx context.Context, up *uploader, files *[]*v1.File, stdin *[]byte) error {

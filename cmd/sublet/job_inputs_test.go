@@ -16,6 +16,16 @@ import (
 	v1 "sublet.example/sublet/proto/sublet/v1"
 )
 
+// taskFiveOf returns a job with a command's inputs, whose only task has the index 5.
+func taskFiveOf(t *testing.T, c *jobSubmitCmd) (*pb.SubmitJobRequest, error) {
+	inputs, err := c.inputs()
+	if err != nil {
+		return nil, err
+	}
+	m := &pb.SubmitJobRequest{Spec: new(v1.Spec), FirstIndex: 5, Array: 1}
+	return m, addInputs(t.Context(), newUploader(t.Context(), "", nil), m, inputs)
+}
+
 func TestAFileWithAnIndexIsPlacedLikeAnyOther(t *testing.T) {
 	dir := t.TempDir() + "/"
 	if err := errors.Join(os.WriteFile(dir+"5.csv", nil, 0o600), os.WriteFile(dir+"at-10:05", nil, 0o600), os.WriteFile(dir+"at-5:00", nil, 0o600), os.Mkdir(dir+"5", 0o700)); err != nil {
@@ -27,11 +37,7 @@ func TestAFileWithAnIndexIsPlacedLikeAnyOther(t *testing.T) {
 	} {
 		var c jobSubmitCmd
 		c.File = []string{dir + typed}
-		m := &pb.SubmitJobRequest{Spec: new(v1.Spec), FirstIndex: 5, Array: 1}
-		inputs, err := c.inputs()
-		if err == nil {
-			err = addInputs(t.Context(), newUploader(t.Context(), "", nil), m, inputs)
-		}
+		m, err := taskFiveOf(t, &c)
 		if err != nil || !slices.ContainsFunc(m.GetTasks()[0].GetFiles(), func(f *v1.File) bool { return f.GetPath() == want }) {
 			t.Errorf("%s gave %v, %v", typed, m.GetTasks(), err)
 		}
@@ -57,4 +63,26 @@ func TestAFileThatIsRewrittenDuringItsUploadIsRefused(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+func TestATaskGetsItsOwnStandardInputAndAPipeAsAPipe(t *testing.T) {
+	dir := t.TempDir()
+	r, w, err := os.Pipe()
+	_, unwritten := w.WriteString("rows")
+	if err := errors.Join(err, unwritten, w.Close(), os.WriteFile(dir+"/5", []byte("rows"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	for typed, label := range map[string]string{dir + "/{index}": "", dir + "/5": "", fmt.Sprint("/dev/fd/", r.Fd()): container.StdinPipe} {
+		var c jobSubmitCmd
+		c.Stdin = &typed
+		m, err := taskFiveOf(t, &c)
+		got := m.GetSpec().GetStdin()
+		for _, task := range m.GetTasks() {
+			got = append(got, task.GetStdin()...)
+		}
+		if err != nil || string(got) != "rows" || m.GetSpec().GetLabels()[container.StdinLabel] != label {
+			t.Errorf("%s gave %v, %v", typed, m, err)
+		}
+	}
 }

@@ -1,0 +1,12 @@
+# A glob kept only a link, or the opposite of what was meant
+
+**Found by** the independent test of files. `model-*.bin` matched a link, which came back dangling in place of the older result. `part-[!0]*` kept only part 0.
+
+**Cause.** Matches were packed like a folder's entries. Go's `path.Match` takes `!` and `[:digit:]` for plain characters.
+
+**Fix.** A link that matches is followed, as if it had been named in full, and one that leads nowhere is `bad_output`. It stays a link if it names another match. Links inside a folder stay links, as the manual says: a virtual environment needs them.
+`[!` and named classes are refused at submission. Translating them on the node would have left the wrong answer on nodes of 0.4.0.
+
+**Cost.** What a link leads to counts towards the output's size.
+
+**Tests.** `TestAGlobFollowsTheLinksThatItTakes`, `TestAGlobThatAShellWouldReadOtherwiseIsRefused`.

@@ -102,6 +102,9 @@ func (p *Placer[T]) InLine(id Team) int { return p.team(id).tasks }
 // Allows reports whether its team's quota lets a task start now.
 func (p *Placer[T]) Allows(task T, shape Shape) bool { return p.allows(p.keyOf(task, shape)) }
 
+// AwaitsQuota reports whether its quota lets a team start nothing now.
+func (p *Placer[T]) AwaitsQuota(id Team) bool { return p.allowance(p.team(id)).IsZero() }
+
 func (p *Placer[T]) allows(key laneKey) bool {
 	t := p.team(key.Team)
 	allowed := p.allowance(t)

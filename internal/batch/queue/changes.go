@@ -122,16 +122,22 @@ func (c *Core) restore(t *task, from *Task) {
 	if t.dismissed = from.dismissed; from.Cancelling {
 		c.markCancelling(t)
 	}
+	wasUndecided := t.isUndecided()
 	if from.Last != "" || from.Kills > 0 || from.Retries > 0 {
 		t.try()
+		t.setUndecided(from.undecided)
 		t.Attempts = from.Attempts
 		t.Container, t.Node = "", ""
 		c.markStarted(t)
 	}
-	if from.collecting {
+	switch {
+	case from.collecting:
 		c.startCollecting(t)
 		t.Node = from.Node
-	} else if t.phase == collecting {
+	case from.undecided:
+		c.leaveLine(t)
+		t.Node = from.Node
+	case t.phase == collecting || wasUndecided:
 		c.requeue(t)
 	}
 }

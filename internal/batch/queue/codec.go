@@ -63,12 +63,12 @@ func encodeRow(t *Task) ([]byte, error) {
 		Team: t.Job.Team, Named: t.KeepsOutput, Collecting: t.collecting, CountedBefore: t.countedBefore,
 		NextBackoffMicros: t.nextBackoff.Microseconds(), Dropped: uint32(t.dropped), Signalled: uint32(t.signalled),
 		CheckpointSaver: string(t.checkpoint.saver), Checkpointed: t.checkpoint.used,
-		RetryAt: int64(t.retryAt), Requests: t.requests, Revived: t.Revived, Dismissed: t.dismissed,
+		RetryAt: int64(t.retryAt), Requests: t.requests, Revived: t.Revived, Dismissed: t.dismissed, Undecided: t.undecided,
 	}
 	if t.State.Final() {
 		row.State = pb.TaskState(t.State)
 	}
-	if t.State.Final() || t.collecting {
+	if t.State.Final() || t.collecting || t.undecided {
 		row.Node = t.Node
 	}
 	return row.MarshalVT()
@@ -86,7 +86,7 @@ func DecodeRow(data []byte) (Task, error) {
 		Attempts: Attempts{
 			Kills: m.GetKills(), Node: m.GetNode(), Last: container.ID(m.GetLastContainer()), Started: Time(m.GetStarted()),
 			End: apipb.EndFrom(m.GetEnd()), Retries: m.GetRetries(), counted: container.ID(m.GetCounted()), countedBefore: m.GetCountedBefore(),
-			checkpoint: checkpointState{container.ID(m.GetCheckpointSaver()), m.GetCheckpointed()},
+			checkpoint: checkpointState{container.ID(m.GetCheckpointSaver()), m.GetCheckpointed()}, undecided: m.GetUndecided(),
 			strikes: strikes{
 				time.Duration(m.GetNextBackoffMicros()) * time.Microsecond, Time(m.GetRetryAt()),
 				uint8(min(m.GetDropped(), maxDropped)), uint8(min(m.GetSignalled(), maxSignalled)),

@@ -164,6 +164,7 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 		c.strays[t.id] = r
 		return
 	}
+	c.excuse(t)
 	c.markStarted(t)
 	c.jobStarted(now, t.job)
 	if t.Container, t.Node = r.ID, r.Node; t.Last != r.ID {
@@ -268,7 +269,7 @@ func (c *Core) endCancelled(now mono.Time) {
 	for _, id := range slices.Sorted(maps.Keys(c.cancelling)) {
 		c.inTurn(now, func(now mono.Time) {
 			if t := c.tasks.get(id); t != nil && t.phase.queued() {
-				c.finish(now, t, Cancelled)
+				c.cancelQueued(now, t)
 			}
 		})
 	}

@@ -38,6 +38,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 		}
 		return
 	}
+	c.excuse(t)
 	c.markStarted(t)
 	c.jobStarted(now, t.job)
 	t.renewHope(now)
@@ -54,7 +55,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 		c.placer.Ended(now, t.nodeIndex, t.shape, now.Sub(t.startedAt), r.End.Reason)
 	}
 	c.learnPages(now, t, &r.End)
-	if c.endedByGroup(now, t, r.End) || r.End.Reason.Disrupted() || t.learnOutgrowth(r.End) {
+	if c.endedByGroup(now, t, r) || r.End.Reason.Disrupted() || t.learnOutgrowth(r.End) {
 		t.Kills++
 		c.counts.Kills++
 		if present {
@@ -77,11 +78,18 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 		c.strays[t.id] = &container.Record{ID: t.Container, Node: t.Node}
 	}
 	t.Last, t.Node = r.ID, r.Node
-	if r.End.OutputOnNode && (t.job.Listed || t.keepsOutput) {
+	if !c.awaitPeers(t) {
+		c.conclude(now, t)
+	}
+}
+
+// conclude makes a task's end its last.
+func (c *Core) conclude(now mono.Time, t *task) {
+	if t.End.OutputOnNode && (t.job.Listed || t.keepsOutput) {
 		c.collect(now, t)
 		return
 	}
-	c.finish(now, t, outcome(r.End))
+	c.finish(now, t, outcome(t.End))
 }
 
 // blameForSignals returns an end as it counts: as the task's own exit, once too many of its commands have died of a signal.

@@ -20,14 +20,17 @@ const (
 // present says that the container was the task's latest.
 func (c *Core) retryFailed(now mono.Time, t *task, r *container.Record, present bool) bool {
 	job, memory := t.job.row.GetJob(), t.shape.Request.Memory
-	switch most := grant.Bytes(job.GetMaxMemoryBytes()); {
+	switch {
 	case t.cancelling:
 		return false
-	case r.End.Reason == container.Exited && r.End.ExitCode != 0 && t.Retries < job.GetRetries():
+	case isError(r.End) && t.Retries < job.GetRetries():
 		t.Retries++
 		t.retryAt = c.wall(now).add(t.retryDelay())
-	case r.End.Reason == container.OverMemory && r.Request.Memory < most:
-		memory = max(memory, min(2*r.Request.Memory, most))
+		if g := t.job.group; g != nil {
+			g.retried = append(g.lateRetries(now), retriedError{t, now})
+		}
+	case t.mayGrow(r):
+		memory = max(memory, min(2*r.Request.Memory, grant.Bytes(job.GetMaxMemoryBytes())))
 	default:
 		return false
 	}
@@ -40,6 +43,11 @@ func (c *Core) retryFailed(now mono.Time, t *task, r *container.Record, present 
 	}
 	c.note(t)
 	return true
+}
+
+// mayGrow reports whether a container passed its memory, and its task may have more.
+func (t *task) mayGrow(r *container.Record) bool {
+	return r.End.Reason == container.OverMemory && r.Request.Memory < grant.Bytes(t.job.row.GetJob().GetMaxMemoryBytes())
 }
 
 // retryDelay returns the wait before a task's latest retry.

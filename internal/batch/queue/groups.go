@@ -52,7 +52,6 @@ type group struct {
 	// until is the end of a rest, or of the time for a member to come back. It is zero while a started group is whole.
 	until      mono.Time
 	yielded    bool      // It rests only because another has the turn.
-	killedAt   mono.Time // When a member was last killed through no fault of its own.
 	hopefulAt  mono.Time // While it keeps room: when it last gained some, or the pool could have held it.
 	givenUp    uint8     // How often it has run out of patience.
 	launchedAt mono.Time
@@ -60,6 +59,7 @@ type group struct {
 	// blockers is the containers that outlasted its patience. Some may never end, so it keeps no room that it needs theirs for.
 	blockers map[*task]container.ID
 	dirty    bool
+	blame
 }
 
 type groups struct {
@@ -124,6 +124,8 @@ func (c *Core) tendGroup(now mono.Time, g *group) {
 	switch {
 	case g.withContainer() > 0:
 		c.mend(now, g)
+	case g.undecided > 0:
+		c.failGroup(now, g)
 	case g.state == resting && now < g.until:
 	case g.state == stopping:
 		c.rest(now, g, g.backOff(now))
@@ -209,9 +211,10 @@ func (c *Core) gather(now mono.Time, g *group) {
 }
 
 func (g *group) outranks(other *group) bool {
-	rank := func(j *job) placement.Rank { return placement.RankOf(j.load.shape.Priority, j.due) }
-	return g.job.team == other.job.team && rank(g.job) > rank(other.job)
+	return g.job.team == other.job.team && g.rank() > other.rank()
 }
+
+func (g *group) rank() placement.Rank { return placement.RankOf(g.job.load.shape.Priority, g.job.due) }
 
 func (c *Core) yield(now mono.Time, g *group) {
 	c.rest(now, g, lookAgain)
@@ -227,6 +230,8 @@ func (c *Core) keepRoom(now mono.Time, g *group) {
 	switch {
 	case now.Sub(g.hopefulAt) >= lookAgain: // The pool has shrunk, as when a node is cut off, and not just for a moment.
 		c.rest(now, g, lookAgain)
+	case c.deadlocksQuota(g):
+		c.rest(now, g, lookAgain)
 	case stalled >= gang.Patience<<g.givenUp:
 		c.rest(now, g, gang.Rest)
 		c.noteBlockers(g)
@@ -237,6 +242,28 @@ func (c *Core) keepRoom(now mono.Time, g *group) {
 	case stalled >= pressAfter && c.pressing == "":
 		c.pressing = g.job.teamName()
 		c.setTerms(c.pressing)
+	}
+}
+
+// deadlocksQuota reports whether the quota has room for a member, which yet waits behind a task that it has no room for.
+// The group can gain nothing until that has started, and may be keeping what that lacks.
+func (c *Core) deadlocksQuota(g *group) bool {
+	var largest *task
+	c.eachTaskOf(g.job, func(t *task) {
+		if t.phase == ready && (largest == nil || t.shape.Request.Memory > largest.shape.Request.Memory) {
+			largest = t
+		}
+	})
+	return largest != nil && c.placer.AwaitsQuota(g.job.team) &&
+		c.byName.Terms(g.job.teamName()).Quota.Admits(c.placer.Used(g.job.team).Add(largest.shape.Request))
+}
+
+// makeWay is for a task that the pool's total has no room for, and so holds up all behind it. A group of its own team that is
+// behind it gives up what it keeps. That of another team goes ahead after pressAfter.
+func (c *Core) makeWay(now mono.Time, t *task) {
+	g := c.turn.Holder()
+	if g != nil && g.job.team == t.job.team && cmp.Or(cmp.Compare(placement.RankOf(t.shape.Priority, t.job.due), g.rank()), cmp.Compare(g.job.ID, t.job.ID)) > 0 {
+		c.rest(now, g, lookAgain)
 	}
 }
 
@@ -340,7 +367,7 @@ func (c *Core) launch(now mono.Time, g *group) {
 		return
 	}
 	c.setGroupState(g, started)
-	g.blockers, g.launchedAt = nil, now
+	g.blockers, g.lost, g.launchedAt = nil, nil, now
 	for _, p := range c.takeOffers(now, g, func(pick) bool { return true }) {
 		if p.phase == loading { // Unless an earlier member has failed to start.
 			c.ask(now, p.task, c.specToRun(p.task), c.session.Nodes()[p.node])
@@ -356,6 +383,8 @@ func (c *Core) mend(now mono.Time, g *group) {
 	}
 	switch {
 	case g.state == stopping:
+	case g.undecided > 0:
+		c.stopGroup(g)
 	case g.queued() == 0 && g.inPhase[starting] == 0:
 		g.until = 0
 	case g.queued() == 0:
@@ -378,8 +407,8 @@ func (c *Core) stopGroup(g *group) {
 // adoptMember goes on with what an earlier leader had begun, or may have known.
 func (c *Core) adoptMember(now mono.Time, t *task, r *container.Record) {
 	g := t.job.group
-	if t.End.Reason.Disrupted() && c.wall(now).sub(t.Started) < mendWithin {
-		g.killedAt = now
+	if t.wasKilled() && c.wall(now).sub(t.Started) < mendWithin {
+		g.noteKill(now, t)
 	}
 	switch {
 	case g.state == stopping:
@@ -387,30 +416,6 @@ func (c *Core) adoptMember(now mono.Time, t *task, r *container.Record) {
 	case r.Stopping && !t.cancelling:
 		c.stopGroup(g)
 	}
-}
-
-// endedByGroup takes the end of a task's container, and reports whether that followed from the loss of another member:
-// the scheduler stopped it, or it exited with an error soon after a kill. It then runs again as if it had been killed itself.
-func (c *Core) endedByGroup(now mono.Time, t *task, end container.End) bool {
-	switch g := t.job.group; {
-	case g == nil || t.cancelling:
-		return false
-	case end.Reason.Disrupted() || end.Cause == container.CauseHugePages:
-		g.killedAt = now
-		return false
-	case end.Reason == container.Stopped:
-		return true
-	default:
-		return end.Reason == container.Exited && end.ExitCode != 0 && (g.killedAt != 0 && now.Sub(g.killedAt) < mendWithin || c.lacksKilledMember(t))
-	}
-}
-
-// lacksKilledMember reports whether another member was killed, and has not run since. Unlike killedAt, that outlasts a takeover.
-func (c *Core) lacksKilledMember(t *task) (lacks bool) {
-	c.eachTaskOf(t.job, func(other *task) {
-		lacks = lacks || other != t && other.tries != nil && other.End.Reason.Disrupted() && other.Last == other.counted
-	})
-	return lacks
 }
 
 // leaveGroups is for the end of a session, after which nothing is reserved.
@@ -429,8 +434,10 @@ func (c *Core) explainGroup(now mono.Time, t *task) (pb.WaitReason, string) {
 	var reason pb.WaitReason
 	var why string
 	switch holder := c.turn.Holder(); {
+	case g.undecided > 0:
+		why = "one has exited with an error, so the others are being stopped; all run again if one of those turns out to have been killed"
 	case g.state == stopping:
-		why = fmt.Sprintf("one has had no container for %v, so the others are being stopped first", mendWithin)
+		why = fmt.Sprintf("one has had no container for %v, or keeps losing it, so the others are being stopped first", mendWithin)
 	case g.inPhase[backingOff] > 0:
 		why = fmt.Sprintf("%d of them are backing off", g.inPhase[backingOff])
 	case !c.fitsQuota(g):

@@ -12,6 +12,7 @@ import (
 	"sublet.example/sublet/internal/batch/gang"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	v1 "sublet.example/sublet/proto/sublet/v1"
 )
 
 func together(m *pb.SubmitJobRequest) { m.Together = true }
@@ -301,6 +302,30 @@ func TestNoGroupStarvesOrDeadlocks(t *testing.T) {
 					t.Errorf("a flood never ran, or ran out: %v", job)
 				}
 			}
+		})
+	}
+}
+
+func TestAGroupKeepsNoPartOfALimitThatATaskAheadOfItWaitsFor(t *testing.T) {
+	for name, limit := range map[string]func(*storedWorld){
+		"total": func(w *storedWorld) { w.total = grant.Total{CPU: 4 * grant.Core} },
+		"quota": func(w *storedWorld) {
+			w.SetTeams(&pb.Teams{Teams: []*v1.Team{{Name: DefaultTeam, Weight: 1, Quota: &v1.Resources{CpuMillis: 4000}}}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newStoredWorld(t, 8)
+			limit(w)
+			first := w.array(2, nil)
+			group := w.array(4, together)
+			w.settle()
+			urgent := w.array(1, all(dueIn(time.Hour), func(m *pb.SubmitJobRequest) { m.Spec.Request.CpuMillis = 3000 }))
+			w.exit(0, first, first+1)
+			w.run(2 * lookAgain)
+			w.wantRunning(urgent)
+			w.exit(0, urgent)
+			w.run(2 * lookAgain)
+			w.wantRunning(group, group+1, group+2, group+3)
 		})
 	}
 }

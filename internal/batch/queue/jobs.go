@@ -192,7 +192,7 @@ func holds(row *pb.JobRow) bool {
 }
 
 // mayStart reports whether a task belongs in line, if it is queued.
-func (t *task) mayStart() bool { return !t.cancelling && !t.job.held }
+func (t *task) mayStart() bool { return !t.cancelling && !t.job.held && !t.isUndecided() }
 
 // hold takes a job's tasks out of the line.
 func (c *Core) hold(j *job) {

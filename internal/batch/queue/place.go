@@ -31,6 +31,7 @@ func (c *Core) place(now mono.Time, s *session.Core, left int) int {
 		case !s.Admits(c.picked.Add(t.shape.Request)):
 			c.giveBack(now, t, node)
 			c.enqueue(t, c.placer.PutBack)
+			c.makeWay(now, t)
 			return 0
 		case c.divertForPages(now, t, node):
 			c.giveBack(now, t, node)

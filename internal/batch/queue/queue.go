@@ -119,13 +119,23 @@ func (c *Core) cancel(now mono.Time, id TaskID) {
 		c.stopStray(id)
 	case t.cancelling:
 	case t.phase.queued() && (c.session != nil || c.neverAsked(t)):
-		c.finish(now, t, Cancelled)
+		c.cancelQueued(now, t)
 	default:
 		c.markCancelling(t)
 		c.note(t)
 		if t.tries != nil && t.Container != "" {
 			c.stops = append(c.stops, t.Container)
 		}
+	}
+}
+
+// cancelQueued is for a task that is known to have no container. An undecided end then counts as it is.
+func (c *Core) cancelQueued(now mono.Time, t *task) {
+	if t.isUndecided() {
+		t.setUndecided(false)
+		c.conclude(now, t)
+	} else {
+		c.finish(now, t, Cancelled)
 	}
 }
 

@@ -96,6 +96,7 @@ type Attempts struct {
 	// While the task is unfinished, or may be revived: that container, and the last of each earlier session. See hasCounted.
 	counted       container.ID
 	countedBefore string
+	undecided     bool // End may yet count as a kill. See blame.
 	strikes
 	checkpoint checkpointState
 }

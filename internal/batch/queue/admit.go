@@ -42,7 +42,10 @@ func CheckSubmissions(tasks []Submission) (size grant.Bytes, err error) {
 	var specs apipb.Submissions
 	for i, task := range tasks {
 		part := "spec."
-		if err = specs.Check(withLongestKey(task.Spec)); err == nil && task.Key != "" {
+		if err = specs.Check(withLongestKey(task.Spec)); err == nil {
+			_, err = suppliedTo(task.Spec, false)
+		}
+		if err == nil && task.Key != "" {
 			part, err = "", apipb.CheckID("key", container.ID(task.Key))
 		}
 		if err != nil {

@@ -55,6 +55,8 @@ func CheckJob(m *pb.SubmitJobRequest) (*CheckedJob, error) {
 		return nil, badField("after", "must hold at most %d, with those of after_any", maxAfter)
 	case j.spec.StreamStdin:
 		return nil, badField("spec.stream_stdin", "is only for a single task")
+	case strings.Contains(j.spec.Checkpoint, indexMark):
+		return nil, badField("spec.checkpoint", "can't hold %s, and needs none: each task has its own folder at that path", indexMark)
 	case len(m.GetName()) > maxJobName:
 		return nil, badField("name", "must be at most %d bytes", maxJobName)
 	}
@@ -74,6 +76,10 @@ func CheckJob(m *pb.SubmitJobRequest) (*CheckedJob, error) {
 	if err := apipb.CheckSubmission(j.spec); err != nil {
 		return nil, inField("spec.", err)
 	}
+	given, err := suppliedTo(j.spec, true)
+	if err != nil {
+		return nil, inField("spec.", err)
+	}
 	if err := j.checkOptions(); err != nil {
 		return nil, err
 	}
@@ -86,9 +92,10 @@ func CheckJob(m *pb.SubmitJobRequest) (*CheckedJob, error) {
 	for i, size := 0, sizeOf(&longest); i < j.tasks && j.partOf != nil; i++ {
 		part := j.partOf(i)
 		if !partFits(&longest, size, part) {
-			if err := checkWhole(WithPart(&longest, part), added); err != nil {
-				return nil, inField(fmt.Sprintf("tasks[%d].", i), err)
-			}
+			err = checkWhole(WithPart(&longest, part), added)
+		}
+		if err := cmp.Or(err, given.check(part)); err != nil {
+			return nil, inField(fmt.Sprintf("tasks[%d].", i), err)
 		}
 		j.size += partSize(part)
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
@@ -77,6 +79,33 @@ func TestAJobThatCanNeverRunIsRefusedByItsField(t *testing.T) {
 		_, refusal := CheckJob(request)
 		if err := fmt.Sprint(refusal); !strings.HasPrefix(err, field+":") || strings.Contains(err, "hunter2") {
 			t.Errorf("%s: %s", field, err)
+		}
+	}
+}
+
+func TestWhatSubletWouldReplaceOrLeaveUnfilledIsRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		spec    *v1.Spec
+		part    *pb.JobTask
+		field   string
+		jobOnly bool
+	}{
+		"a file and a secret":      {spec: &v1.Spec{Files: []*v1.File{{Path: "./conf"}}, Secrets: []*v1.SecretRef{{Name: "a", File: "conf"}}}, field: "spec.files"},
+		"a task's file":            {spec: &v1.Spec{Secrets: []*v1.SecretRef{{Name: "a", File: "conf"}}}, part: &pb.JobTask{Files: []*v1.File{{Path: "conf"}}}, field: "tasks[0].files", jobOnly: true},
+		"two secrets":              {spec: &v1.Spec{Secrets: []*v1.SecretRef{{Name: "a", Env: "V"}, {Name: "b", Env: "V"}}}, field: "spec.secrets"},
+		"a port's variable":        {spec: &v1.Spec{Ports: []string{"http"}, Env: map[string]string{"SUBLET_PORT_HTTP": "80"}}, field: "spec.env"},
+		"the index":                {spec: &v1.Spec{Env: map[string]string{container.IndexVar: "7"}}, field: "spec.env", jobOnly: true},
+		"a secret as the index":    {spec: &v1.Spec{Secrets: []*v1.SecretRef{{Name: "a", Env: container.IndexVar}}}, field: "spec.secrets", jobOnly: true},
+		"an index in a checkpoint": {spec: &v1.Spec{Checkpoint: "ck{index}"}, field: "spec.checkpoint", jobOnly: true},
+	} {
+		request := queuetest.ArrayOf(1)
+		if proto.Merge(request.GetSpec(), c.spec); c.part != nil {
+			request.Array, request.Tasks = 0, []*pb.JobTask{c.part}
+		}
+		_, job := CheckJob(request)
+		_, single := CheckSubmissions([]Submission{{Spec: apipb.SpecFrom(request.GetSpec())}})
+		if !strings.HasPrefix(fmt.Sprint(job), c.field+":") || (single == nil) != c.jobOnly {
+			t.Errorf("%s: as a job, %v; as a single task, %v", name, job, single)
 		}
 	}
 }

@@ -1,0 +1,58 @@
+package queue
+
+import (
+	"path"
+
+	"sublet.example/sublet/container"
+)
+
+// supplied is the variables and the files that Sublet gives a task, with what gives each. They would replace a submitter's own.
+type supplied struct{ env, files map[string]string }
+
+// suppliedTo returns them for a spec, or an error if one would replace another, or something of the spec's.
+func suppliedTo(spec *container.Spec, inJob bool) (supplied, error) {
+	if !inJob && len(spec.Ports)+len(spec.Secrets) == 0 {
+		return supplied{}, nil
+	}
+	s := supplied{map[string]string{}, map[string]string{}}
+	if inJob {
+		s.env[container.JobVar], s.env[container.IndexVar], s.env[container.CountVar] = "the job", "the job", "the job"
+	}
+	for _, name := range spec.Ports {
+		by := "port " + name
+		s.env[container.HostVar], s.env[container.PortVar(name)], s.env[container.AddressVar(name)] = by, by, by
+	}
+	for _, ref := range spec.Secrets {
+		among, name := s.env, ref.Env
+		if ref.Env == "" {
+			among, name = s.files, placeOf(ref.File)
+		}
+		by := "secret " + ref.Name
+		if other, taken := among[name]; taken && other != by {
+			return s, badField("secrets", "%s would come both from %s and from %s", name, other, by)
+		}
+		among[name] = by
+	}
+	return s, s.check(spec)
+}
+
+// check takes a spec, or a task's part of one.
+func (s supplied) check(own *container.Spec) error {
+	if len(s.env)+len(s.files) == 0 {
+		return nil
+	}
+	for name := range own.Env {
+		if by, taken := s.env[name]; taken {
+			return badField("env", "sets %s too, which %s would replace", name, by)
+		}
+	}
+	for _, f := range own.Files {
+		if by, taken := s.files[placeOf(f.Path)]; taken {
+			return badField("files", "has %s too, which %s would replace", f.Path, by)
+		}
+	}
+	return nil
+}
+
+// placeOf spells a file's path in one way. It starts at the same folder whether or not it is absolute.
+func placeOf(name string) string { return path.Join("/", name)[1:] }

@@ -98,7 +98,7 @@ func (c *Collector) try(ctx context.Context, e queue.Exit) {
 		_ = c.options.Queue.Save(ctx, func(*queue.Core) {})
 	}
 	c.options.Queue.WithCore(func(now mono.Time, core *queue.Core) {
-		again := false
+		again, advanced := false, t.total > total || t.whole > whole
 		switch {
 		case ctx.Err() != nil:
 		case err == nil:
@@ -111,8 +111,11 @@ func (c *Collector) try(ctx context.Context, e queue.Exit) {
 			core.NoRoom(now, e, err)
 		case connect.CodeOf(err) == connect.CodeNotFound:
 			core.Dropped(now, e, err)
+		case e.Failed && t.total > 0 && core.GivesUp(now, e, advanced): // What there is may tell why.
+			core.AddPieces(t.pieces)
+			core.Collected(now, e, t.partsSoFar())
 		default:
-			again = core.Unreachable(now, e, t.total > total || t.whole > whole, err)
+			again = core.Unreachable(now, e, advanced, err)
 		}
 		c.release(t, again) // Under the Core's lock, so that the next try finds it.
 	})

@@ -105,6 +105,7 @@ type slowNode struct {
 	began time.Time
 	away  [][2]time.Duration
 	given atomic.Int64
+	code  int32 // With which the container exits.
 }
 
 func (n *slowNode) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
@@ -127,7 +128,7 @@ func collectFrom(t *testing.T, node *slowNode) (*leader, queue.Task) {
 	l.save(func(core *queue.Core) { id = core.Submit(l.now(), "", queue.Submission{Spec: spec}) })
 	l.save(func(core *queue.Core) {
 		name := container.ID(queue.AppendContainerID(nil, core.Name(), id, "1", 1))
-		core.Ended(l.now(), &container.Record{ID: name, State: container.Ended, End: container.End{Reason: container.Exited, OutputOnNode: true}})
+		core.Ended(l.now(), &container.Record{ID: name, State: container.Ended, End: container.End{Reason: container.Exited, ExitCode: node.code, OutputOnNode: true}})
 	})
 	c := New(Options{
 		Queue: l,
@@ -175,6 +176,24 @@ func TestATaskRunsAgainIfItsCopyStopsForOverAMinute(t *testing.T) {
 		node := &slowNode{data: make([]byte, 600_000), away: [][2]time.Duration{{8 * time.Second, 75 * time.Second}}}
 		if _, task := collectFrom(t, node); task.State != queue.Queued || task.Kills != 1 {
 			t.Errorf("it is %+v", task)
+		}
+	})
+}
+
+func TestAFailedTaskKeepsWhatWasReadBeforeItsNodeFellSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &slowNode{data: make([]byte, 600_000), away: [][2]time.Duration{{18 * time.Second, time.Hour}}, code: 3}
+		l, task := collectFrom(t, node)
+		log, err := l.store.ReadOutput(task.ID, &v1.ReadLogsRequest{Id: string(task.Last)})
+		if err != nil || task.State != queue.Failed || !log.GetDone() || !bytes.Equal(log.GetData(), node.data) {
+			t.Fatalf("%+v has a log of %d bytes: %v", task, len(log.GetData()), err)
+		}
+		start, err := l.store.ReadOutput(task.ID, &v1.ReadLogsRequest{Id: string(task.Last), File: "f"})
+		if err != nil || start.GetDone() || len(start.GetData()) == 0 {
+			t.Fatalf("the %d bytes of its file pass for whole: %v; %v", len(start.GetData()), start.GetDone(), err)
+		}
+		if rest, err := l.store.ReadOutput(task.ID, &v1.ReadLogsRequest{Id: string(task.Last), File: "f", Offset: start.GetNextOffset()}); rest != nil || err != nil {
+			t.Errorf("the rest is not left to its node: %v, %v", rest, err)
 		}
 	})
 }

@@ -42,6 +42,7 @@ type transfer struct {
 	collector *Collector
 	exit      queue.Exit
 
+	outputs []container.Output
 	whole   int          // How many of the outputs have been read to their end.
 	reading *client.Logs // The next one, if that has begun. It is the last of parts.
 	parts   []*pb.OutputPart
@@ -65,6 +66,7 @@ func (t *transfer) readAll(ctx context.Context) error {
 	for _, file := range files {
 		outputs = append(outputs, container.Output{File: file})
 	}
+	t.outputs = outputs
 	for _, output := range outputs[t.whole:] {
 		if output.Stderr && !specs[0].SplitStderr {
 			t.parts = append(t.parts, &pb.OutputPart{Stderr: true})
@@ -102,6 +104,18 @@ func (t *transfer) read(ctx context.Context, output container.Output) error {
 		return err
 	}
 	return nil
+}
+
+// partsSoFar ends a transfer that its node has left unfinished. Each output that was not read whole is marked so.
+func (t *transfer) partsSoFar() []*pb.OutputPart {
+	for i, output := range t.outputs[t.whole:] {
+		if i > 0 || t.reading == nil {
+			t.parts = append(t.parts, &pb.OutputPart{Stderr: output.Stderr, File: output.File})
+		}
+		part := t.parts[len(t.parts)-1]
+		part.Cut, part.RestOnNode = true, true
+	}
+	return t.parts
 }
 
 // partWriter cuts what it is given into the pieces of a transfer's last part.

@@ -115,17 +115,26 @@ func (c *Core) Collected(now mono.Time, e Exit, parts []*pb.OutputPart) {
 // Unreachable has the rest of some output read later. It counts as lost once no try has read any for collectPatience.
 // advanced says whether this one did, and the result whether there will be another.
 func (c *Core) Unreachable(now mono.Time, e Exit, advanced bool, why error) (again bool) {
-	if e.failing == 0 || advanced || !c.inTouch(now) {
-		e.failing = now
-	}
-	if now.Sub(e.failing) >= collectPatience {
+	if c.GivesUp(now, e, advanced) {
 		c.OutputLost(now, e, why)
 		return false
 	}
 	c.endTry(e)
-	e.due = now.Add(CollectRetry)
+	e.failing, e.due = c.failingSince(now, e, advanced), now.Add(CollectRetry)
 	c.retries = append(c.retries, e)
 	return true
+}
+
+// GivesUp reports whether [Core.Unreachable] would count some output as lost.
+func (c *Core) GivesUp(now mono.Time, e Exit, advanced bool) bool {
+	return now.Sub(c.failingSince(now, e, advanced)) >= collectPatience
+}
+
+func (c *Core) failingSince(now mono.Time, e Exit, advanced bool) mono.Time {
+	if e.failing == 0 || advanced || !c.inTouch(now) {
+		return now
+	}
+	return e.failing
 }
 
 // Dropped is OutputLost for output that its node no longer has.
@@ -142,7 +151,7 @@ func (c *Core) Dropped(now mono.Time, e Exit, why error) {
 func (c *Core) OutputLost(now mono.Time, e Exit, why error) {
 	t := c.endCollection(e, nil)
 	if outcome(t.End) != Succeeded {
-		c.finish(now, t, Failed)
+		c.finish(now, t, outcome(t.End))
 		return
 	}
 	t.End = container.End{Reason: container.NodeLost, Usage: t.End.Usage, Detail: container.Clip(fmt.Sprint("it had exited, but its output was lost: ", why))}
@@ -165,7 +174,7 @@ func (c *Core) NoRoom(now mono.Time, e Exit, why error) {
 		t.End.Detail = container.Clip(fmt.Sprintf("it exited with 0, but the queue could not keep its output: %v; give the agents and brokers a --store", why))
 		c.recordLostExit(now, t)
 	}
-	c.finish(now, t, Failed)
+	c.finish(now, t, outcome(t.End))
 }
 
 func (c *Core) endCollection(e Exit, parts []*pb.OutputPart) *task {

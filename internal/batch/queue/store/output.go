@@ -93,7 +93,7 @@ func (w *write) dropOutput(first, tasks uint64) {
 	w.check(w.batch.DeleteRange(outputTable.at(first), outputTable.at(first+tasks), nil))
 }
 
-// ReadOutput answers a request for a task's output, or returns nil if the queue does not have that container's.
+// ReadOutput answers a request for a task's output, or returns nil if the queue does not have that part of that container's.
 func (s *Store) ReadOutput(task queue.TaskID, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
 	kept := new(pb.KeptOutput)
 	_, err := read(s.db, outputTable.of(task), func(data []byte) error { return proto.Unmarshal(data, kept) })
@@ -106,6 +106,9 @@ func (s *Store) ReadOutput(task queue.TaskID, r *v1.ReadLogsRequest) (*v1.ReadLo
 	}
 	part := kept.GetParts()[index]
 	from := max(0, r.GetOffset()-part.GetStart())
+	if part.GetRestOnNode() && from >= part.GetSize() {
+		return nil, nil
+	}
 	reply, at := &v1.ReadLogsResponse{Offset: part.GetStart() + from, Size: part.GetStart() + part.GetSize()}, from
 	end := from + max(0, min(part.GetSize()-from, int64(min(cmp.Or(r.GetLimit(), maxRead), maxRead))))
 	reply.Data = make([]byte, 0, end-from)

@@ -480,7 +480,9 @@ type OutputPart struct {
 	Start int64 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
 	Size  int64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	// The node could not vouch for the end of it. Only a task that failed has such a part.
-	Cut           bool `protobuf:"varint,5,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cut bool `protobuf:"varint,5,opt,name=cut,proto3" json:"cut,omitempty"`
+	// It is cut because the node fell silent, so that may still have the rest.
+	RestOnNode    bool `protobuf:"varint,6,opt,name=rest_on_node,json=restOnNode,proto3" json:"rest_on_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +548,13 @@ func (x *OutputPart) GetSize() int64 {
 func (x *OutputPart) GetCut() bool {
 	if x != nil {
 		return x.Cut
+	}
+	return false
+}
+
+func (x *OutputPart) GetRestOnNode() bool {
+	if x != nil {
+		return x.RestOnNode
 	}
 	return false
 }
@@ -2105,14 +2114,16 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"OutputHeld\x12\x12\n" +
 	"\x04team\x18\x01 \x01(\tR\x04team\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"t\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x96\x01\n" +
 	"\n" +
 	"OutputPart\x12\x16\n" +
 	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x10\n" +
-	"\x03cut\x18\x05 \x01(\bR\x03cut\".\n" +
+	"\x03cut\x18\x05 \x01(\bR\x03cut\x12 \n" +
+	"\frest_on_node\x18\x06 \x01(\bR\n" +
+	"restOnNode\".\n" +
 	"\bAddition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\"\x9a\x05\n" +

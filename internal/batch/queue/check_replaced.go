@@ -7,6 +7,7 @@ import (
 )
 
 // supplied is the variables and the files that Sublet gives a task, with what gives each. They would replace a submitter's own.
+// For the variables of secrets, see [Needs.Clash].
 type supplied struct{ env, files map[string]string }
 
 // suppliedTo returns them for a spec, or an error if one would replace another, or something of the spec's.
@@ -23,15 +24,12 @@ func suppliedTo(spec *container.Spec, inJob bool) (supplied, error) {
 		s.env[container.HostVar], s.env[container.PortVar(name)], s.env[container.AddressVar(name)] = by, by, by
 	}
 	for _, ref := range spec.Secrets {
-		among, name := s.env, ref.Env
+		if by, taken := s.env[ref.Env]; taken {
+			return s, badField("secrets", "has one as %s, which %s would replace", ref.Env, by)
+		}
 		if ref.Env == "" {
-			among, name = s.files, placeOf(ref.File)
+			s.files[placeOf(ref.File)] = "secret " + ref.Name
 		}
-		by := "secret " + ref.Name
-		if other, taken := among[name]; taken && other != by {
-			return s, badField("secrets", "%s would come both from %s and from %s", name, other, by)
-		}
-		among[name] = by
 	}
 	return s, s.check(spec)
 }
@@ -43,7 +41,7 @@ func (s supplied) check(own *container.Spec) error {
 	}
 	for name := range own.Env {
 		if by, taken := s.env[name]; taken {
-			return badField("env", "sets %s too, which %s would replace", name, by)
+			return badField("env", "sets %s, which %s would replace", name, by)
 		}
 	}
 	for _, f := range own.Files {

@@ -92,7 +92,6 @@ func TestWhatSubletWouldReplaceOrLeaveUnfilledIsRefused(t *testing.T) {
 	}{
 		"a file and a secret":      {spec: &v1.Spec{Files: []*v1.File{{Path: "./conf"}}, Secrets: []*v1.SecretRef{{Name: "a", File: "conf"}}}, field: "spec.files"},
 		"a task's file":            {spec: &v1.Spec{Secrets: []*v1.SecretRef{{Name: "a", File: "conf"}}}, part: &pb.JobTask{Files: []*v1.File{{Path: "conf"}}}, field: "tasks[0].files", jobOnly: true},
-		"two secrets":              {spec: &v1.Spec{Secrets: []*v1.SecretRef{{Name: "a", Env: "V"}, {Name: "b", Env: "V"}}}, field: "spec.secrets"},
 		"a port's variable":        {spec: &v1.Spec{Ports: []string{"http"}, Env: map[string]string{"SUBLET_PORT_HTTP": "80"}}, field: "spec.env"},
 		"the index":                {spec: &v1.Spec{Env: map[string]string{container.IndexVar: "7"}}, field: "spec.env", jobOnly: true},
 		"a secret as the index":    {spec: &v1.Spec{Secrets: []*v1.SecretRef{{Name: "a", Env: container.IndexVar}}}, field: "spec.secrets", jobOnly: true},

@@ -43,7 +43,8 @@ type replica struct {
 	warm      *queue.Core // Nil while a term has it.
 	logged    uint64      // The last change that the log has given, whether or not the store had it.
 	copies    bool        // The log's snapshot has changes, so an empty replica copies the database.
-	midChange bool        // Specs or output have come ahead of the next change.
+	origin    origin
+	midChange bool // Specs or output have come ahead of the next change.
 }
 
 // Apply returns whether the entry took effect.
@@ -75,6 +76,11 @@ func (r *replica) Apply(term uint64, data []byte) (any, error) {
 		return nil, fmt.Errorf("write the queue in %s: %w", r.options.Dir, err)
 	}
 	r.head.Store(r.store.Head())
+	if r.origin.copied.Load() && e.GetChange() != nil && term == r.term() {
+		if err := r.origin.settle(r.options.path(originFile)); err != nil {
+			return nil, err
+		}
+	}
 	r.midChange = e.GetChange() == nil
 	if r.warm != nil && e.GetChange() != nil {
 		mark, err := queue.DecodeMark(e.GetChange().GetProgress())
@@ -126,7 +132,7 @@ func (r *replica) Restore(from io.Reader) error {
 	least := new(pb.Head)
 	data, err := io.ReadAll(from)
 	if err == nil {
-		err = errors.Join(proto.Unmarshal(data, least), store.CheckFormat(least), r.options.checkPool(least))
+		err = errors.Join(proto.Unmarshal(data, least), store.CheckFormat(least), r.options.checkPool(least), r.origin.check(r.options.path(originFile)))
 	}
 	if err != nil {
 		return err

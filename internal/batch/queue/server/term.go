@@ -85,6 +85,10 @@ func (s *Scheduler) newTerm(number uint64, core *queue.Core, head *pb.Head) (*te
 	t.ids.set(mono.Now(), time.Now(), core.NextID())
 	core.SetClock(mono.Now(), time.Now())
 	core.Lead(mono.Now(), t.born, head.GetSequence())
+	if s.replica.origin.copied.Load() {
+		core.RaiseAlarm(mono.Now())
+		s.options.Logger.Error("the queue goes on from a copy of its folder: any task that was submitted since the copy was made is lost", "dir", s.options.Dir)
+	}
 	t.from = core.Mark()
 	t.collector = collect.New(collect.Options{Queue: t, Brokers: func() *client.Brokers { return s.outputs() }, DiskSpace: t.dataSpace})
 	t.chunks = chunks.NewKeeper(s.options.Store, s.options.Client.Pool, t)

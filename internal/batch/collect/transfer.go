@@ -61,7 +61,7 @@ func (t *transfer) readAll(ctx context.Context) error {
 	}
 	outputs, files := []container.Output{{}, {Stderr: true}}, specs[0].Outputs
 	if t.exit.Recipe.Job != 0 {
-		files = queue.OutputsOf(files, uint64(t.exit.Recipe.Index))
+		files = queue.OutputsOfTask(t.exit.Recipe.Job, files, t.exit.Recipe.Index)
 	}
 	for _, file := range files {
 		outputs = append(outputs, container.Output{File: file})

@@ -1,10 +1,12 @@
 package queue
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 )
 
@@ -40,4 +42,23 @@ func TestATaskNamesItsLastSaverAndStaysOffOlderNodesAfterIt(t *testing.T) {
 		w.lend("old", 6, 1, false)
 		attempt(saver, container.End{Reason: container.Exited})
 	}
+}
+
+func TestATaskThatWasTakenBackRunsOnANodeThatWentBack(t *testing.T) {
+	w, spec := newWorld(t, 0), queuetest.JobSpec()(0)
+	spec.Checkpoint = "/saved"
+	w.settle()
+	id := w.submit(spec)
+	w.lend("n", 2, 1, false)
+	w.lend("n", 3, 0, false)
+	w.end(w.running()[0], container.Drained, 0)
+	w.ends[len(w.ends)-1].End.SavesCheckpoint = true
+	w.settle()
+	w.lend("n", 4, 1, true)
+	var broken error
+	if w.settleFor(10 * time.Minute); w.task(id).State != Running {
+		_, why := w.Explain(w.now, id)
+		broken = errors.New(why)
+	}
+	knownbug.Shows(t, "task-taken-back-waits", "older than this scheduler", broken)
 }

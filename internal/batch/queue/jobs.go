@@ -294,7 +294,21 @@ func withEnv(env, more map[string]string) map[string]string {
 // indexMark stands for a task's index in the names of a job's outputs. No index is longer, so a spec can't outgrow its limits by it.
 const indexMark = "{index}"
 
-// OutputsOf returns a job's outputs as the task at some index has them.
+// The ids that releases up to 0.3.0 gave, in microseconds since 2026. Later ones count nanoseconds, and a harness counts from 1.
+const firstOldID, lastOldID TaskID = 1 << 40, 1 << 50
+
+// HasPlainOutputs reports whether a job was submitted when indexMark was plain text.
+func HasPlainOutputs(job TaskID) bool { return job >= firstOldID && job <= lastOldID }
+
+// OutputsOfTask returns a job's outputs as the task at some index has them.
+func OutputsOfTask(job TaskID, outputs []string, index uint32) []string {
+	if HasPlainOutputs(job) {
+		return outputs
+	}
+	return OutputsOf(outputs, uint64(index))
+}
+
+// OutputsOf puts an index in the place of each indexMark.
 func OutputsOf(outputs []string, index uint64) []string {
 	own := slices.Clone(outputs)
 	for i, name := range own {

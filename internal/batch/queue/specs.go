@@ -96,7 +96,7 @@ func (c *Core) specToRun(t *task) *container.Spec {
 	}
 	if t.job.Listed {
 		own.Place = container.Place{Job: uint64(t.job.ID), Index: t.index(), Count: t.job.row.GetJob().GetTasks()}
-		own.Outputs, own.Request = OutputsOf(spec.Outputs, uint64(t.index())), t.shape.Request
+		own.Outputs, own.Request = OutputsOfTask(t.job.ID, spec.Outputs, t.index()), t.shape.Request
 	}
 	return &own
 }

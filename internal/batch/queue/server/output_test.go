@@ -232,3 +232,40 @@ func wantOutput(t *testing.T, ca pkitest.CA, s lone, outputs map[container.Outpu
 		t.Errorf("a file that was not written: %v", err)
 	}
 }
+
+// finishWith submits a job of one task, which exits with 0. It returns what reads that one's output through the API.
+func finishWith(t *testing.T, ca pkitest.CA, s lone, m *pb.SubmitJobRequest) func(*v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
+	id := queue.TaskID(must(s.SubmitJob(t.Context(), anyone, m)).GetId())
+	s.exit(id)
+	task := must(s.Wait(t.Context(), anyone, id, time.Minute))
+	return func(r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
+		r.Id = string(task.Last)
+		return client.Call(t.Context(), &remoteAs(ca.Credentials(pki.Operator, "admin"), s.address).Logs, subletv1connect.SchedulerServiceClient.ReadLogs, r)
+	}
+}
+
+func TestAnIndexInAnOutputOfAJobOfTheThirdReleaseIsPlainText(t *testing.T) {
+	const name = "part-{index}.csv"
+	node := &nodeOutput{outputs: map[container.Output][]byte{{}: {}, {File: name}: []byte("rows")}}
+	ca, request := pkitest.New(t), queuetest.ArrayOf(1)
+	s := alone(t, ca, t.TempDir(), false, node.serve, func(s *Scheduler) { s.options.CountFromOne = true })
+	s.withCore(func(_ mono.Time, c *queue.Core) { c.SkipTo(queue.TaskID((365 * 24 * time.Hour).Microseconds())) })
+	request.Spec.Outputs = []string{name}
+	read := finishWith(t, ca, s, request)
+	for _, file := range []string{name, "part-0.csv"} {
+		if reply, err := read(&v1.ReadLogsRequest{File: file}); string(reply.GetData()) != "rows" {
+			t.Errorf("%s: %v, %v", file, reply, err)
+		}
+	}
+}
+
+func TestACommandOfTheThirdReleaseGetsNoOutputOfARange(t *testing.T) {
+	node := &nodeOutput{outputs: map[container.Output][]byte{{}: []byte("shard 5")}}
+	ca, request := pkitest.New(t), queuetest.ArrayOf(1)
+	request.FirstIndex = 5
+	read := finishWith(t, ca, alone(t, ca, t.TempDir(), false, node.serve), request)
+	_, old := read(new(v1.ReadLogsRequest))
+	if reply, err := read(&v1.ReadLogsRequest{Limit: 100}); connect.CodeOf(old) != connect.CodeFailedPrecondition || string(reply.GetData()) != "shard 5" {
+		t.Errorf("the older one gets %v, and a newer one %v, %v", old, reply, err)
+	}
+}

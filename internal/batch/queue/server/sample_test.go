@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
+	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/internal/pki/pkitest"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -49,4 +51,28 @@ func TestAQueueOfTheThirdReleaseOpensWhole(t *testing.T) {
 			t.Errorf("%+v, with %v and the input %q", task, got, spec.Stdin)
 		}
 	})
+}
+
+var writeFifthSample = flag.Bool("write-fifth-sample", false, "write testdata/0.5.0")
+
+func TestAQueueOfTheFifthReleaseOpensWhole(t *testing.T) {
+	const sample, retries = "testdata/0.5.0", 20
+	ca := pkitest.New(t)
+	if *writeFifthSample {
+		dir := t.TempDir()
+		s := alone(t, ca, dir, false)
+		id := must(s.SubmitJob(t.Context(), anyone, queuetest.ArrayOf(1))).GetId()
+		for key := range retries {
+			must(s.RetryJob(t.Context(), anyone, &pb.RetryJobRequest{Id: id, Key: fmt.Sprint("key-", key)}))
+			must(s.Cancel(t.Context(), anyone, queue.TaskID(id)))
+		}
+		s.stop()
+		must(0, errors.Join(os.RemoveAll(sample), os.CopyFS(sample, os.DirFS(dir))))
+	}
+	s := alone(t, ca, copyOf(t, sample), false)
+	id := must(s.ListJobs(t.Context(), anyone, new(pb.ListJobsRequest))).GetJobs()[0].GetId()
+	must(s.RetryJob(t.Context(), anyone, &pb.RetryJobRequest{Id: id, Key: "key-0"}))
+	if task, head := must(s.Get(t.Context(), anyone, queue.TaskID(id))), s.replica.head.Load(); task.State != queue.Cancelled || task.Dismissible() || head.GetFormat() <= store.Format2 {
+		t.Errorf("%+v, in %v", task, head)
+	}
 }

@@ -1,0 +1,13 @@
+# A restore that the ledger could not see raised no alert
+
+**Found by** the review of the known issues.
+
+**How it showed.** A queue took tasks while no broker answered, and was put back to a backup from before. Nothing said that tasks were lost.
+
+**Cause.** The ledger was the only witness.
+
+**Fix.** The folder has a file that holds its own inode and time of birth, which no copy keeps. A scheduler that leads from a copy raises the alert, unless another leader's change has reached it first.
+
+**Cost.** Moving the folder to another disk raises the alert too. A snapshot of a whole disk still raises none: it is bit for bit a queue that lost power, so only refusing work while no broker answers could cover it. Nor does a backup from before 0.5.0, which lacks the file.
+
+**Tests.** `TestARestoredQueueRaisesTheAlarmThoughNoBrokerKnewOfWhatItLacks`.

@@ -12,8 +12,8 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/unknownfields"
 	"sublet.example/sublet/internal/batch/placement"
+	"sublet.example/sublet/internal/batch/queue/unknownfields"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	v1 "sublet.example/sublet/proto/sublet/v1"
 )

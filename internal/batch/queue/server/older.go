@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/unknownfields"
 	"sublet.example/sublet/internal/batch/queue/store"
+	"sublet.example/sublet/internal/batch/queue/unknownfields"
 )
 
 // What a replica of each release tells its peers that it reads. One of 0.3.0 says zero.

@@ -6,7 +6,7 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
-	"sublet.example/sublet/internal/base/unknownfields"
+	"sublet.example/sublet/internal/batch/queue/unknownfields"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	v1 "sublet.example/sublet/proto/sublet/v1"

@@ -13,9 +13,9 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
-	"sublet.example/sublet/internal/batch/queue/unknownfields"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	v1 "sublet.example/sublet/proto/sublet/v1"
+	"sublet.example/sublet/proto/unknownfields"
 )
 
 // ErrFormat marks a queue that this release can't read.

@@ -10,7 +10,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/queue/store"
-	"sublet.example/sublet/internal/batch/queue/unknownfields"
+	"sublet.example/sublet/proto/unknownfields"
 )
 
 // What a replica of each release tells its peers that it reads. One of 0.3.0 says zero.

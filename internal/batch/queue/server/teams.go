@@ -6,11 +6,11 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
-	"sublet.example/sublet/internal/batch/queue/unknownfields"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	v1 "sublet.example/sublet/proto/sublet/v1"
 	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
+	"sublet.example/sublet/proto/unknownfields"
 )
 
 const (

@@ -1,0 +1,12 @@
+# One broker allowed a lease that the others would not wait out
+
+**Found by** the listing of known bugs. It was an assumption in the manual.
+
+**Cause.** Only the broker that took a policy checked its lease against `--max-lease`. If that one was down after a rollback, the ledger [waited](../designs/cold-starts.md) by the others' lower bound, and reported running containers lost.
+
+**Fix.** A policy that lengthens a lease past any live broker's bound is refused.
+
+**Still open**, as `lowered-max-lease`: a lease is lengthened, the ledger forgets that, and every broker that runs afterwards has a lower bound. Nothing that the ledger can reach then knows of the lease.
+Only a wait of 10 minutes after every restart of all members would cover it, which a lone broker would pay at each restart. For the same reason, a rollback that nobody witnesses can't be noticed.
+
+**Tests.** `TestAPolicyWithALongerLeaseThanAnotherBrokerWouldWaitOutIsRefused`. `TestAForgottenLeaseIsWaitedOutThoughEveryBrokersBoundIsLower` is expected to fail.

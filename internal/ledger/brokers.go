@@ -125,7 +125,7 @@ func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
 // two may have one name.
 func (l *Ledger) Peers() []Peer {
 	return each(l.head.Brokers, func(b *Broker) Peer {
-		return Peer{b.Broker, b.ID, len(l.links[b.ID]), b.Heard, b.LastTick <= l.head.EraStart}
+		return Peer{b.Broker, b.ID, len(l.links[b.ID]), b.Heard, b.LastTick <= l.head.EraStart, b.MaxLease}
 	})
 }
 

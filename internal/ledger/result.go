@@ -130,10 +130,11 @@ type Mail struct {
 // Peer is a broker that is not fenced.
 type Peer struct {
 	api.Broker
-	ID     BrokerID
-	Links  int
-	Heard  time.Duration // As in Broker.
-	Absent bool          // It has not ticked in this era.
+	ID       BrokerID
+	Links    int
+	Heard    time.Duration // As in Broker.
+	Absent   bool          // It has not ticked in this era.
+	MaxLease time.Duration // As in Broker.
 }
 
 // Revoked is the set of revoked certificate serials.

@@ -27,6 +27,7 @@ type policies struct {
 	pools    []ledger.PoolStatus // Also those that have left the policy, whose containers may run on.
 	readAt   api.Stamp
 	cluster  grant.ClusterID
+	brokers  []ledger.Peer
 }
 
 func (h policies) inForce() ledger.Policy { return h.versions[len(h.versions)-1] }
@@ -51,7 +52,7 @@ func (s *server) policies(ctx context.Context) (policies, error) {
 	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	overview, err := s.ledger.Overview(ctx)
-	return policies{overview.Policies, overview.Pools, overview.Now, overview.Cluster}, err
+	return policies{overview.Policies, overview.Pools, overview.Now, overview.Cluster, overview.Peers}, err
 }
 
 func policyTo(p ledger.Policy) *pb.Policy {
@@ -180,7 +181,18 @@ func (s *server) replace(h policies, replaces uint64, source string) (ledger.Set
 			fmt.Sprintf("lease.expiry: %v is over this broker's --max-lease of %v; raise that on every broker first", next.LongestLease, most))
 	}
 	next.Migrated = true // What it closes is the operator's own text.
-	return ledger.SetPolicy{Policy: next}, nil
+	return ledger.SetPolicy{Policy: next}, h.checkLongerLease(next.LongestLease)
+}
+
+// checkLongerLease refuses to lengthen leases past any broker's bound. That one may be all that is left to wait them out after a rollback.
+func (h policies) checkLongerLease(lease time.Duration) error {
+	for i, b := range h.brokers {
+		restarted := slices.ContainsFunc(h.brokers[i+1:], func(later ledger.Peer) bool { return later.Name == b.Name })
+		if !restarted && b.MaxLease != 0 && lease > max(b.MaxLease, h.inForce().LongestLease) {
+			return invalid("source", fmt.Sprintf("lease.expiry: %v is over broker %s's --max-lease of %v; raise that on every broker first", lease, b.Name, b.MaxLease))
+		}
+	}
+	return nil
 }
 
 func checkNote(field, note string) error {

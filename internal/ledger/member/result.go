@@ -103,13 +103,15 @@ func foundFrom(m *pb.Found) ledger.Found {
 }
 
 func peerTo(p ledger.Peer) *pb.Peer {
-	return &pb.Peer{Address: addressTo(p.Broker), Id: uint64(p.ID), Links: int64(p.Links), Heard: int64(p.Heard), Absent: p.Absent}
+	return &pb.Peer{
+		Address: addressTo(p.Broker), Id: uint64(p.ID), Links: int64(p.Links), Heard: int64(p.Heard), Absent: p.Absent, MaxLease: int64(p.MaxLease),
+	}
 }
 
 func peerFrom(m *pb.Peer) ledger.Peer {
 	return ledger.Peer{
 		Broker: addressFrom(m.GetAddress()), ID: ledger.BrokerID(m.GetId()), Links: int(m.GetLinks()),
-		Heard: time.Duration(m.GetHeard()), Absent: m.GetAbsent(),
+		Heard: time.Duration(m.GetHeard()), Absent: m.GetAbsent(), MaxLease: time.Duration(m.GetMaxLease()),
 	}
 }
 

@@ -335,7 +335,7 @@ const (
 	Refusal_REFUSAL_STALE_VERSION Refusal = 1
 	// It would take the node's allocations above the target.
 	Refusal_REFUSAL_NO_ROOM Refusal = 2
-	// The grant is no longer renewed, the node can't enforce its limits, or its agent is too old for the spec.
+	// The grant is no longer renewed, an operator has just closed the node, it can't enforce its limits, or its agent is too old for the spec.
 	Refusal_REFUSAL_GRANT_CLOSED Refusal = 3
 	// The node is unknown, in another pool, or lost its link before it heard the order.
 	Refusal_REFUSAL_NO_LINK Refusal = 4

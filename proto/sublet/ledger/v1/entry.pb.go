@@ -2627,6 +2627,7 @@ type Peer struct {
 	Links         int64                  `protobuf:"varint,3,opt,name=links,proto3" json:"links,omitempty"`
 	Heard         int64                  `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
 	Absent        bool                   `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
+	MaxLease      int64                  `protobuf:"varint,6,opt,name=max_lease,json=maxLease,proto3" json:"max_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2694,6 +2695,13 @@ func (x *Peer) GetAbsent() bool {
 		return x.Absent
 	}
 	return false
+}
+
+func (x *Peer) GetMaxLease() int64 {
+	if x != nil {
+		return x.MaxLease
+	}
+	return 0
 }
 
 type Ticked struct {
@@ -3049,13 +3057,14 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04stop\x18\x03 \x01(\tR\x04stop\x12\x12\n" +
-	"\x04twin\x18\x04 \x01(\bR\x04twin\"\x8f\x01\n" +
+	"\x04twin\x18\x04 \x01(\bR\x04twin\"\xac\x01\n" +
 	"\x04Peer\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05links\x18\x03 \x01(\x03R\x05links\x12\x14\n" +
 	"\x05heard\x18\x04 \x01(\x03R\x05heard\x12\x16\n" +
-	"\x06absent\x18\x05 \x01(\bR\x06absent\"\xd8\x03\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x1b\n" +
+	"\tmax_lease\x18\x06 \x01(\x03R\bmaxLease\"\xd8\x03\n" +
 	"\x06Ticked\x12*\n" +
 	"\x04mail\x18\x01 \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12,\n" +
 	"\x05peers\x18\x02 \x03(\v2\x16.sublet.ledger.v1.PeerR\x05peers\x120\n" +

@@ -2482,6 +2482,11 @@ func (m *Peer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxLease != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLease))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Absent {
 		i--
 		if m.Absent {
@@ -3673,6 +3678,9 @@ func (m *Peer) SizeVT() (n int) {
 	}
 	if m.Absent {
 		n += 2
+	}
+	if m.MaxLease != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLease))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10478,6 +10486,25 @@ func (m *Peer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Absent = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLease", wireType)
+			}
+			m.MaxLease = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLease |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -123,6 +123,7 @@ type OperatorServiceClient interface {
 	// Lifts a cordon or a drain.
 	Uncordon(context.Context, *v1.UncordonRequest) (*v1.PolicyResponse, error)
 	// Throws or resets the stop switch, which closes every grant and kills batch work within 10 s.
+	// A reset is aborted until it is repeated with the Sublet-Ticket header of that refusal.
 	SetStop(context.Context, *v1.SetStopRequest) (*v1.PolicyResponse, error)
 	// Lists what those four calls have closed: stop switches first, then pools, then nodes by name. It needs a quorum.
 	ListClosures(context.Context, *v1.ListClosuresRequest) (*v1.ListClosuresResponse, error)
@@ -499,6 +500,7 @@ type OperatorServiceHandler interface {
 	// Lifts a cordon or a drain.
 	Uncordon(context.Context, *v1.UncordonRequest) (*v1.PolicyResponse, error)
 	// Throws or resets the stop switch, which closes every grant and kills batch work within 10 s.
+	// A reset is aborted until it is repeated with the Sublet-Ticket header of that refusal.
 	SetStop(context.Context, *v1.SetStopRequest) (*v1.PolicyResponse, error)
 	// Lists what those four calls have closed: stop switches first, then pools, then nodes by name. It needs a quorum.
 	ListClosures(context.Context, *v1.ListClosuresRequest) (*v1.ListClosuresResponse, error)

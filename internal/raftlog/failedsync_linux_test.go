@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bytes"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -30,5 +31,22 @@ func TestWhatIsWrittenAfterAFailedSyncAndARestartOutlastsAReboot(t *testing.T) {
 	var got tape
 	if check(t, Salvage(dir, &got)); strings.ReplaceAll(got.String(), "x", "") != "first second last" {
 		t.Errorf("it has %.40q", got.String())
+	}
+}
+
+func TestVotesThatAFailedSyncLeftInTheCacheOutlastARestartAndAReboot(t *testing.T) {
+	thin := scratchtest.NewThin(t)
+	dir := filepath.Join(thin.Dir, "data")
+	check(t, foundWith(t, dir, " second").close())
+	votes := filepath.Join(dir, logFile)
+	thin.LeaveOnlyInCache(votes)
+	d, err := openDisk(dir, func() {}, func(error) {})
+	check(t, err)
+	check(t, d.close())
+	believed, err := os.ReadFile(votes)
+	check(t, err)
+	thin.Reboot()
+	if held, err := os.ReadFile(votes); err != nil || !bytes.Equal(held, believed) {
+		t.Errorf("the disk does not hold what the member went by: %v", err)
 	}
 }

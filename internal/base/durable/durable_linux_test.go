@@ -26,3 +26,13 @@ func TestAfterAFailedSyncARenewedFileReadsAsItWillAfterAReboot(t *testing.T) {
 		t.Errorf("it read %d of the bytes, and the disk has %d: %v", bytes.Count(before, []byte("x")), bytes.Count(after, []byte("x")), err)
 	}
 }
+
+func TestAFileThatWasWrittenHasItsNameAfterALossOfPower(t *testing.T) {
+	thin := scratchtest.NewThin(t)
+	path := filepath.Join(thin.Dir, "file")
+	err := WriteFile(path, []byte("whole"), 0o600)
+	thin.LosePower()
+	if got, unread := os.ReadFile(path); string(got) != "whole" {
+		t.Errorf("it has %q: %v", got, errors.Join(err, unread))
+	}
+}

@@ -132,7 +132,7 @@ func (s *segment) scanRecord(in *bufio.Reader) error {
 }
 
 // renew moves to a new file if scan found entries that are not known to be synced. They may have been acknowledged, so
-// they can't be cut off and appended again. Nor does every file system mend a failed block that is written over.
+// they can't be cut off and appended again.
 func (s *segment) renew() error {
 	if s.end() == s.synced {
 		return nil

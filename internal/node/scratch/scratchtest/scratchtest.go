@@ -49,9 +49,7 @@ type Thin struct {
 // NewThin mounts one for the rest of a test.
 func NewThin(t testing.TB) Thin {
 	dir := t.TempDir()
-	d := Thin{dir, t, mountThin(t, dir)}
-	d.run(`fstrim "$1"`)
-	return d
+	return Thin{dir, t, mountThin(t, dir)}
 }
 
 func (d Thin) run(script string) {
@@ -63,13 +61,29 @@ func (d Thin) run(script string) {
 
 // WhileFull runs f while the pool has no block to give.
 func (d Thin) WhileFull(f func()) {
-	d.run(`sync -f "$1" && ! cat /dev/zero >"$0.filler"`)
+	d.run(`sync -f "$1" && fstrim "$1" && ! cat /dev/zero >"$0.filler"`)
 	defer d.run(`rm "$0.filler"`)
 	f()
 }
 
-// Reboot mounts the disk afresh, so that nothing is left in the page cache.
-func (d Thin) Reboot() { d.run(`umount "$1" && mount -o loop,noinit_itable "$0" "$1"`) }
+// Reboot syncs the disk, and leaves nothing of it in the page cache.
+func (d Thin) Reboot() {
+	d.run(`sync -f "$1" || true`) // It reports earlier failures too.
+	d.LosePower()
+}
+
+// LosePower mounts a copy of the disk as it is. The same one would keep its cache while another namespace had it mounted.
+func (d Thin) LosePower() {
+	d.run(`cp --sparse=always "$0" "$0.cut" && mv "$0.cut" "$0" && umount -l "$1" && mount -o loop,noinit_itable "$0" "$1"`)
+}
+
+// LeaveOnlyInCache zeroes a file's blocks beneath its clean pages, which is what a failed sync leaves.
+func (d Thin) LeaveOnlyInCache(path string) {
+	inside, err := filepath.Rel(d.Dir, path)
+	check(d.t, err)
+	d.run(`set -e; sync -f "$1"; cat "$1/` + inside + `" >/dev/null; blocks=$(debugfs -R "blocks ` + inside + `" "$0"); test -n "$blocks"
+		for b in $blocks; do dd if=/dev/zero of="$0" bs=4096 seek=$b count=1 conv=notrunc; done`)
+}
 
 // ThinDisk mounts on dir a disk that is larger than its pool. The result has that fail some writes, and mends it.
 func ThinDisk(t testing.TB, dir string) (failWrites func()) {

@@ -5,9 +5,10 @@
 **How it showed.** The pool beneath thin disks was full for a moment. The servers stopped, were started again, and acknowledged 100 more writes. After a clean reboot, 0 of 123 were left.
 
 **Cause.** After a failed sync, Linux keeps the pages and calls them clean. The next process read the entry from the cache, synced nothing, and marked it as synced.
-`log.db` and Pebble's manifest are also written in place, and had the same gap. Snapshots, tables and fetched copies have none: each gets its name only after its sync has succeeded.
+`log.db` had the same gap. I thought so of Pebble's manifest too, and took that fix out when its test passed without it: Pebble writes a new one as it opens.
+Snapshots, tables and fetched copies have none: each gets its name only after its sync has succeeded.
 
-**Fix.** A start copies such a file to a new one (`durable.Renew`): `log.db` and the manifest always, and the last segment if it has entries past its header's mark. It writes the header
+**Fix.** A start copies such a file to a new one (`durable.Renew`): `log.db` always, and the last segment if it has entries past its header's mark. It writes the header
 of the segment before again, and syncs the snapshots' folder. Starts take turns on the folder, since `log.db` has the lock. A salvage now only reads, so it works on a full disk.
 
 | Passed over | Why |

@@ -30,7 +30,7 @@ or sets a secret. It is done only where a late request would lift the stop switc
 | `Allocate`, `Stop` | An id has one record, a stop of an unknown id bars it, and the cursor refuses what is older than the history |
 | `Heartbeat` | Its session, and the age of its echo. Confirmations only rise |
 | `OpenSession` | A late one fences the live session, whose scheduler opens another. That costs time, and no container |
-| `WriteInput`, `Exec` | Offsets. Not checked again here |
+| `WriteInput`, `Exec` | Offsets, and a repeated create starts nothing |
 | `DeleteCheckpoints` | It is for finished tasks. Not checked again here |
 | `Revoke` | Adding commutes. The authority forgets only what has expired. A `forget` of one's own has no guard |
 | The ledger's `Commit` | A broker's batches are numbered, a policy has a nonce, and a late join fences nobody |

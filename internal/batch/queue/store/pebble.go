@@ -3,24 +3,16 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
-
-	"sublet.example/sublet/internal/base/durable"
 )
 
 // openPebble also returns what the database takes for fatal as it opens, such as a full disk.
 func openPebble(dir string, options *pebble.Options, log *slog.Logger) (*pebble.DB, error) {
-	if err := renewManifests(dir); err != nil {
-		return nil, err
-	}
 	var db *pebble.DB
 	l := pebbleLog{log, make(chan error), make(chan struct{})}
 	options.Logger = l
@@ -37,15 +29,6 @@ func openPebble(dir string, options *pebble.Options, log *slog.Logger) (*pebble.
 	case err := <-l.fatal:
 		return nil, err
 	}
-}
-
-// renewManifests keeps the database from deleting tables for a change that the disk never held. It writes no other file in place.
-func renewManifests(dir string) error {
-	names, err := fs.Glob(os.DirFS(dir), "MANIFEST-*")
-	for _, name := range names {
-		err = errors.Join(err, durable.Renew(filepath.Join(dir, name)))
-	}
-	return err
 }
 
 // failOn reports the faults that a database can't work past: damage, and a flush or a compaction that fails. Its other

@@ -135,6 +135,7 @@ s.listen()
 		"writer":     {"sleep 1000 >out &", "out", "sleep", stillOpen},
 		"last":       {"for i in 1 2 3 4 5 6 7 8; do sleep 1000 & done; sleep 1000 >out &", "out", "sleep", stillOpen},
 		"link":       {"ln -s /tmp/real out; exec 3>real; " + daemon("sleep 1000; echo late >&3"), "out", "sleep", stillOpen},
+		"matched":    {"ln -s real out; sleep 1000 >real &", "out*", "sleep", stillOpen},
 		"shared":     {python(listens + fmt.Sprintf(mapped, unix.MAP_SHARED)), "out", "python3", stillOpen},
 		"leaderless": {python(leaderless), "out", "python3", stillOpen},
 	}
@@ -144,7 +145,7 @@ s.listen()
 			continue
 		}
 		s := shell(story.script)
-		s.SplitStderr, s.Outputs, s.Deadline = true, strings.Fields(story.output), time.Hour
+		s.SplitStderr, s.PackOutputs, s.Outputs, s.Deadline = true, true, strings.Fields(story.output), time.Hour
 		r.start(id, s)
 	}
 	failed := shell("sleep 1000 >out & exit 42")
@@ -156,7 +157,7 @@ s.listen()
 		end := r.end(id)
 		right := end.Reason == container.Exited && end.ExitCode == 0
 		if story.cause != 0 {
-			named := slices.Contains([]container.ID{"unmade", "writer", "last", "link", "shared", "leaderless"}, id)
+			named := slices.Contains([]container.ID{"unmade", "writer", "last", "link", "matched", "shared", "leaderless"}, id)
 			right = end.Reason == container.BadOutput && end.Cause == story.cause && strings.Contains(end.Detail, "the output out") == named
 		}
 		if waited := time.Duration(end.Usage.Ended-end.Usage.Started) * time.Millisecond; waited < 30*time.Second { // A daemon has 5 s.

@@ -4,9 +4,11 @@ package exec
 
 import (
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 
 	securejoin "github.com/cyphar/filepath-securejoin"
 	"golang.org/x/sys/unix"
@@ -22,7 +24,8 @@ const statsPerRead = 20
 
 // addArchived adds the files of an output that is a folder or a glob, as a process sees them. It reports whether there are any.
 func (l *leftoverLooker) addArchived(names map[proc.Inode]string, pid int, name string) bool {
-	folder, err := securejoin.SecureJoin(fmt.Sprintf("/proc/%d/root", pid), filepath.Dir(output.AsSeen(l.record.Outputs[name], l.record.Checkpoint)))
+	seen := filepath.Dir(output.AsSeen(l.record.Outputs[name], l.record.Checkpoint))
+	folder, err := securejoin.SecureJoin(fmt.Sprintf("/proc/%d/root", pid), seen)
 	if err != nil {
 		return false
 	}
@@ -42,6 +45,14 @@ func (l *leftoverLooker) addArchived(names map[proc.Inode]string, pid int, name 
 		}
 		if file, err := proc.Statx(filepath.Join(folder, path), unix.AT_SYMLINK_NOFOLLOW); err == nil {
 			names[proc.InodeInStatx(file)] = name
+		}
+	}
+	entries, _ := fs.ReadDir(root.FS(), ".") // It has just been listed.
+	for _, entry := range entries {
+		if entry.Type() == fs.ModeSymlink && !strings.HasSuffix(name, "/") && takes(entry.Name()) { // A glob follows the links that it matches.
+			if file, err := proc.StatxAs(pid, filepath.Join(seen, entry.Name())); err == nil {
+				names[proc.InodeInStatx(file)] = name
+			}
 		}
 	}
 	return !listed.Empty()

@@ -7,11 +7,11 @@ import (
 	"time"
 )
 
-// The policy has a lease of 5 minutes, which the last release allowed by default, and nobody has set --max-lease.
+// The policy has a lease of 5 minutes, which only 0.3.0 allowed by default, and nobody has set --max-lease.
 func TestALongLeaseOfTheLastReleaseIsKeptAndReported(t *testing.T) {
 	release := os.Getenv("TEST_RELEASE")
-	if release == "" {
-		t.Skip("TEST_RELEASE is not set")
+	if os.Getenv("TEST_RELEASE_VERSION") != "0.3.0" {
+		t.Skip("TEST_RELEASE is not 0.3.0")
 	}
 	old, u, policy := filepath.Join(release, "sublet"), newUpgrade(t), filepath.Join(t.TempDir(), "policy.yaml")
 	setPolicy := func(program, more string) {

@@ -57,6 +57,13 @@ func TestACheckpointNeverGoesBackBetweenTheLastReleasesNodesAndNewOnes(t *testin
 	start(upgraded, "d")
 	finish(upgraded, "d", "abc")
 
+	if os.Getenv("TEST_RELEASE_VERSION") != "0.3.0" { // A later release reads today's saves.
+		start(old, "e")
+		finish(old, "e", "abcd")
+		start(upgraded, "f")
+		finish(upgraded, "f", "abcde")
+		return
+	}
 	start(old, "refused")
 	for began := time.Now(); time.Since(began) < time.Minute && !old.hasEnded("refused"); { // It tries for that long, and the wait below is no longer.
 		time.Sleep(time.Second)

@@ -10,6 +10,7 @@ import unittest
 from concurrent import futures
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import sublet
 
@@ -76,6 +77,51 @@ class Executor(unittest.TestCase):
                 results = pool.map(lambda i, crash=crash: crash() if i == 2 else i, range(4), chunksize=4)
                 self.assertEqual([next(results), next(results)], [0, 1])
                 self.assertRaisesRegex(sublet.CallFailed, said, next, results)
+
+    def test_calls_in_one_task_share_no_object(self) -> None:
+        class Model:
+            total = 0
+
+            def fit(self, n: int) -> int:
+                self.total += n
+                return self.total
+
+        with executor() as pool:
+            self.assertEqual(list(pool.map(Model().fit, range(5), chunksize=5)), list(range(5)))
+
+    def test_a_child_that_a_call_forks_gives_no_results(self) -> None:
+        def work(n: int) -> int:
+            if os.fork() == 0:
+                return sys.exit(n) if n else 0
+            return os.waitstatus_to_exitcode(os.wait()[1])
+
+        with executor() as pool:
+            self.assertEqual(list(pool.map(work, range(4), chunksize=4)), list(range(4)))
+
+    def test_a_call_that_raises_fails_its_task_and_runs_again_if_the_results_are_lost(self) -> None:
+        with sublet.Client() as client:
+            once = mock.patch.object(client, "file", wraps=client.file, side_effect=[sublet.NotFound("lost"), mock.DEFAULT])
+            with once, executor(client=client, name="raises") as pool:
+                results = pool.map(int, "1x", chunksize=2)
+                self.assertEqual(next(results), 1)
+                self.assertRaises(ValueError, next, results)
+            self.assertEqual([job.state for job in client.jobs(name="raises")], ["failed", "failed"])
+
+    def test_a_file_may_change_while_the_reply_to_a_job_is_lost(self) -> None:
+        changing = Path("changing")
+        changing.write_text("before")
+        with sublet.Client() as client:
+            call = client._transport.call
+
+            def lose_the_first(method: str, request: dict[str, Any], **more: bool) -> dict[str, Any]:
+                reply = call(method, request, **more)
+                if method.endswith("SubmitJob") and changing.read_text() == "before":
+                    changing.write_text("after")
+                    raise sublet.Unavailable("the reply is lost")
+                return reply
+
+            with mock.patch.object(client._transport, "call", lose_the_first), executor(client=client, files={"f": changing}) as pool:
+                self.assertEqual(pool.submit(Path("f").read_text).result(), "before")
 
     def test_closures_arguments_and_results_may_be_large(self) -> None:
         table, parts = os.urandom(3 << 20), [os.urandom(9 << 20), b"small"]

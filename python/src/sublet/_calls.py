@@ -57,6 +57,8 @@ class Call:
     arguments: bytes
     most: int = sys.maxsize
     """The most calls that its task may have. It falls each time that a task dies with it."""
+    unread: int = 0
+    """How often its task's results could not be read."""
 
     def start(self) -> bool:
         """Returns False if it was cancelled."""

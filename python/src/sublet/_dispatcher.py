@@ -16,7 +16,7 @@ from . import _worker
 from ._calls import LEAST_WORKERS, SMALL, Batch, Call, Sizer, outcomes, program, take_batch
 from ._client import Client
 from ._errors import CallFailed, Error, NotFound, ResourceExhausted, Unavailable
-from ._records import Job, Task
+from ._records import JSON, Job, Task
 from ._spec import TaskInput
 
 _T = TypeVar("_T")
@@ -27,7 +27,19 @@ _FIRST_POLL, _LAST_POLL = 0.03, 1.0
 _READERS = 8
 _SPLIT = 8
 """A task that dies is followed by so many with a part of its calls each, until the call at fault is alone."""
+_MOST_UNREAD = 5
 _log = logging.getLogger("sublet")
+
+
+class _Repeating(Client):
+    """Repeats a job's very request through an outage. A new submit would read the files again, and be refused if one had changed."""
+
+    def __init__(self, client: Client, persist: Callable[[Callable[[], Job]], Job]) -> None:
+        vars(self).update(vars(client))
+        self._persist = persist
+
+    def _job(self, method: str, request: JSON, *, adds: bool = False) -> Job:
+        return self._persist(partial(super()._job, method, request, adds=adds))
 
 
 class Dispatcher:
@@ -163,7 +175,8 @@ class Dispatcher:
             files = {**(self._options.get("files") or {}), _worker.PROGRAM: program(), _worker.SETUP: setup}
             tasks = [TaskInput(files={_worker.CALLS: batch.pickled(shared)}) for batch in batches]
             options = self._options | {"files": files, "tasks": tasks, "outputs": [_worker.RESULTS], "key": secrets.token_hex(16)}
-            self._jobs[self._persist(lambda: self._client.submit(self._command, **options))] = dict(enumerate(batches))
+            client = _Repeating(self._client, self._persist)
+            self._jobs[self._persist(lambda: client.submit(self._command, **options))] = dict(enumerate(batches))
         except Exception as error:  # noqa: BLE001 - The futures raise it.
             _fail([call for batch in batches for call in batch.calls], error)
         return True
@@ -171,7 +184,9 @@ class Dispatcher:
     def _finish(self, task: Task, calls: list[Call]) -> None:
         try:
             if task.state == "succeeded":
-                self._settle(task, calls)
+                self._settle(task, calls, self._persist(lambda: self._client.file(task, _worker.RESULTS)))
+            elif task.state == "failed" and task.end and (task.end.reason, task.end.exit_code) == ("exited", _worker.RAISED):
+                self._settle_failed(task, calls)
             else:
                 self._retry_apart(task, calls)
         except Error as error:
@@ -183,9 +198,23 @@ class Dispatcher:
             self._reading -= 1
         self._news.set()
 
-    def _settle(self, task: Task, calls: list[Call]) -> None:
-        done = list(zip(calls, outcomes(self._persist(lambda: self._client.file(task, _worker.RESULTS))), strict=False))
-        if not done:  # Its first call ended the process, with code 0.
+    def _settle_failed(self, task: Task, calls: list[Call]) -> None:
+        """The scheduler runs a task again for the loss of its output only if it had succeeded."""
+        try:
+            results = self._client.file(task, _worker.RESULTS)
+        except Error:
+            for call in calls:
+                call.unread += 1
+            if max(call.unread for call in calls) > _MOST_UNREAD:
+                return self._retry_apart(task, calls)
+            with self._lock:
+                return self._waiting.extendleft(reversed(calls))
+        self._settle(task, calls, results)
+
+    def _settle(self, task: Task, calls: list[Call], results: bytes) -> None:
+        written = outcomes(results)
+        done = list(zip(calls[: len(written)], written, strict=True))
+        if not done:  # Its first call ended the process, with one of the worker's own codes.
             return self._retry_apart(task, calls)
         with self._lock:
             for call, (_, _, seconds) in done:

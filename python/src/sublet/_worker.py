@@ -5,12 +5,14 @@ import pickle
 import sys
 import time
 import traceback
-from functools import lru_cache
 
 FOLDER = "/tmp/.sublet"
 PROGRAM, SETUP, CALLS, RESULTS = (f"{FOLDER}/{name}" for name in ("worker.zip", "setup", "calls", "results"))
 _ENOUGH_RESULTS = 32 << 20
 """With so many bytes to give back, a task leaves its other calls to another."""
+
+RAISED = 75
+"""A task's exit code if anything raised. Its node may have caused that, as by a fault of its network, and then has it run again."""
 
 Outcome = tuple[bytes, str, float]
 """A pickled result or exception; the traceback, if it is the latter; and the call's seconds."""
@@ -26,9 +28,13 @@ def _failure(error: BaseException) -> tuple[bytes, str]:
         return b"", text
 
 
-def main() -> None:
-    """Writes why it can run no call, or an empty text; and then an Outcome for each call that it had time for."""
+def main() -> int:
+    """Writes why it can run no call, or an empty text; and then an Outcome for each call that it had time for.
+
+    A child that a call forks may come back here. It ends as it would at the end of a script, and writes nothing.
+    """
     sys.path[1:1] = [os.getcwd(), sys.argv[1]]
+    worker = os.getpid()
     with open(SETUP, "rb") as setup, open(CALLS, "rb") as own:
         (version, initializer, shared), (seconds, calls) = pickle.load(setup), pickle.load(own)
     with open(RESULTS, "wb") as results:
@@ -39,26 +45,37 @@ def main() -> None:
 
             if initializer:
                 pickle.loads(initializer)()
-        except BaseException:  # noqa: BLE001 - The caller raises it.
+        except BaseException:
+            if os.getpid() != worker:
+                raise
             pickle.dump(traceback.format_exc(), results)
-            return
+            return RAISED
+        if os.getpid() != worker:
+            return 0
         pickle.dump("", results)
-        load, until = lru_cache(maxsize=16)(pickle.loads), None
+        code, until, imported = 0, None, set()
         for function, arguments in calls:
             results.flush()  # A child that the call forks must have nothing to write again.
             began = time.monotonic()
             try:
-                call = load(function or shared)
-                began = time.monotonic()  # Its imports are paid once in a task.
+                call = pickle.loads(function or shared)  # Anew each time, since a call may change what it holds.
+                if function not in imported:  # Its imports are paid once in a task.
+                    imported.add(function)
+                    began = time.monotonic()
                 args, kwargs = pickle.loads(arguments)
                 value, text = cloudpickle.dumps(call(*args, **kwargs)), ""
-            except BaseException as error:  # noqa: BLE001 - The caller raises it.
-                value, text = _failure(error)
+            except BaseException as error:
+                if os.getpid() != worker:
+                    raise
+                (value, text), code = _failure(error), RAISED
+            if os.getpid() != worker:
+                return 0
             pickle.dump((value, text, time.monotonic() - began), results)
             until = until or began + seconds
             if time.monotonic() > until or results.tell() > _ENOUGH_RESULTS:
-                return
+                break
+    return code
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

@@ -51,7 +51,7 @@ type specFlags struct {
 	Image        string            `placeholder:"NAME" help:"Run in this image, in place of directly on the node."`
 	Login        string            `secret:"" placeholder:"USER:PASSWORD" help:"For the image's registry. Other users can see a flag, so prefer the variable."`
 	Env          map[string]string `short:"e" mapsep:"none" secret:"" env:"-" placeholder:"KEY=VALUE" help:"Set an environment variable."`
-	NodeSelector map[string]string `mapsep:"," env:"-" placeholder:"KEY=VALUE" help:"Run only on a node that has these labels."`
+	NodeSelector map[string]string `mapsep:"," distinct:"" env:"-" placeholder:"KEY=VALUE" help:"Run only on a node that has these labels."`
 	SpreadZones  bool              `env:"-" help:"Have tasks take turns over the zones that have room."`
 	Label        map[string]string `mapsep:"none" env:"-" placeholder:"KEY=VALUE" help:"Set a label. Tasks of one 'kind' run for a similar time."`
 	Port         []string          `env:"-" placeholder:"NAME" help:"Accept TCP connections. For the name http, listen on SUBLET_PORT_HTTP, and be reached at SUBLET_ADDRESS_HTTP."`

@@ -92,7 +92,7 @@ func readFile(path string) (map[string]yaml.Node, error) {
 }
 
 // flagValue spells a YAML value as on the command line, so that one parser checks a setting wherever it came from.
-// Only a mapping is passed whole, since its keys and values need no parsing.
+// Only a mapping, and the items of a flag that has no separator, are passed whole, since they need no parsing.
 func flagValue(value *yaml.Node, flag *kong.Flag) (any, error) {
 	var truth bool
 	switch {
@@ -102,17 +102,25 @@ func flagValue(value *yaml.Node, flag *kong.Flag) (any, error) {
 		return nil, errors.New("the value is missing; leave the key out to keep its default")
 	case flag.IsBool() && value.Decode(&truth) == nil: // YAML also has on and off.
 		return truth, nil
+	case value.Kind == yaml.ScalarNode && isRepeated(flag):
+		items, err := splitRepeated(value.Value, flag)
+		if err != nil {
+			return nil, err
+		}
+		return repeatedValue(items, flag)
 	case value.Kind == yaml.ScalarNode:
 		return value.Value, nil
 	case value.Kind == yaml.SequenceNode && (flag.Target.Kind() == reflect.Slice || flag.IsMap()):
 		var items []string
-		if value.Decode(&items) != nil {
+		if value.Decode(&items) != nil || isRepeated(flag) && len(items) < len(value.Content) { // It drops a null.
 			return nil, errors.New("each item must be one line of text, as on the command line")
 		}
-		if flag.IsMap() {
-			return join(items, flag.Tag.MapSep)
+		if isRepeated(flag) {
+			return repeatedValue(items, flag)
+		} else if flag.IsMap() {
+			return kong.JoinEscaped(items, flag.Tag.MapSep), nil
 		}
-		return join(items, flag.Tag.Sep)
+		return kong.JoinEscaped(items, flag.Tag.Sep), nil
 	case value.Kind == yaml.MappingNode && flag.IsMap():
 		return mapping(value)
 	default:
@@ -141,17 +149,6 @@ func mapping(node *yaml.Node) (map[string]any, error) {
 		pairs[key] = value
 	}
 	return pairs, nil
-}
-
-func join(items []string, separator rune) (string, error) {
-	switch {
-	case separator > 0:
-		return kong.JoinEscaped(items, separator), nil
-	case len(items) > 1:
-		return "", errors.New("a file can give only one value; repeat the flag for more")
-	default:
-		return strings.Join(items, ""), nil
-	}
 }
 
 func flagNamed(flags []*kong.Flag, name string) *kong.Flag {

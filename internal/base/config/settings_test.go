@@ -1,6 +1,7 @@
 package config_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -19,8 +20,9 @@ type serve struct {
 	Wait   time.Duration `default:"3s"`
 	Count  int           `default:"7"`
 	Loud   bool
-	Labels map[string]string `mapsep:","`
+	Labels map[string]string `mapsep:"," distinct:""`
 	Env    map[string]string `mapsep:"none"`
+	Output []string          `sep:"none"`
 	Token  string            `secret:""`
 }
 
@@ -74,6 +76,12 @@ func TestBadSettingsAreRefusedByName(t *testing.T) {
 		"labels: {zone=a team=b}":          "must be KEY: VALUE",
 		"labels:\n\tzone: a":               "line 2 has a tab",
 		"count:\u00a01":                    "line 1 has a no-break space",
+		"env: A=1,B=2":                     "may be one value or several",
+		"env: A=1 B=2":                     "may be one value or several",
+		"output: a,b":                      "may be one value or several",
+		"output: [a, null]":                "each item must be",
+		"env: A=1, A=2":                    "twice",
+		"env: [A=1, B]":                    "item 2 is not KEY=VALUE",
 		"labels: {zone:a}":                 "must be KEY: VALUE",
 		"labels: '{zone=a}'":               "is not KEY=VALUE",
 		"brokers: a b:7400":                "--brokers",
@@ -108,8 +116,28 @@ func TestSettingsAreReadAsPeopleTypeThem(t *testing.T) {
 	}
 }
 
+func TestAFileGivesSeveralValuesToAFlagThatIsRepeated(t *testing.T) {
+	for file, want := range map[string]string{
+		"env: A=1, B=2\noutput: a, b c":               `map["A":"1" "B":"2"] ["a" "b c"]`,
+		"env: ['A=1, C=3', B=2]\noutput: [a, 'b, c']": `map["A":"1, C=3" "B":"2"] ["a" "b, c"]`,
+		"env: GPUS=0,1\noutput: []":                   `map["GPUS":"0,1"] []`,
+	} {
+		if got, _, err := parse(t, file, "--name=x"); err != nil || fmt.Sprintf("%q %q", got.Env, got.Output) != want {
+			t.Errorf("%q: got %+v, %v", file, got, err)
+		}
+	}
+}
+
+func TestARepeatedFlagCannotGiveADistinctKeyAnotherValue(t *testing.T) {
+	for second, refused := range map[string]bool{"zone=b": true, "zone=a": false, "disk=b": false} {
+		if _, _, err := parse(t, "labels: zone=c", "--name=x", "--labels=zone=a", "--labels", second); (err != nil) != refused {
+			t.Errorf("%s: %v", second, err)
+		}
+	}
+}
+
 func TestPrintedSettingsReadBack(t *testing.T) {
-	first, call, err := parse(t, "name: '007'\nlabels: {a: b}\nenv: {c: d, e: f}", "--wait=1m", "--token=hunter2")
+	first, call, err := parse(t, "name: '007'\nlabels: {a: b}\nenv: {c: d, e: f}\noutput: [g, 'h,i']", "--wait=1m", "--token=hunter2")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"regexp"
 	"slices"
@@ -40,8 +41,26 @@ func respell(flag *kong.Flag) {
 			}
 			call.Scan.PushTyped(text, call.Scan.Pop().Type)
 		}
-		return mapper.Decode(call, into)
+		if !flag.Tag.Has("distinct") {
+			return mapper.Decode(call, into)
+		}
+		return decodeDistinct(mapper, call, into)
 	})
+}
+
+// decodeDistinct is for a map with the tag "distinct", to whose keys a repeat of its flag may give no other values.
+func decodeDistinct(mapper kong.Mapper, call *kong.DecodeContext, into reflect.Value) error {
+	pairs, _ := into.Interface().(map[string]string)
+	before := maps.Clone(pairs)
+	if err := mapper.Decode(call, into); err != nil {
+		return err
+	}
+	for key, value := range before {
+		if pairs[key] != value {
+			return fmt.Errorf("%.60q is given twice", key)
+		}
+	}
+	return nil
 }
 
 // enumValue returns the choice that text spells in any case, or else text, for kong to refuse.

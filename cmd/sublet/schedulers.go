@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 
 	"sublet.example/sublet/internal/base/config"
 	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/ops/terminal"
 	"sublet.example/sublet/internal/pki"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
 type schedulersCmd struct {
@@ -43,11 +46,28 @@ func (c *schedulersCmd) Run(ctx context.Context) error {
 	if troubled > 0 {
 		err = fmt.Errorf("%d of %d schedulers have a problem", troubled, len(replies))
 	}
+	if unheard := unheardVoters(replies); len(unheard) > 0 {
+		err = errors.Join(err, fmt.Errorf("the queue's voters include %s, which answered at none of these addresses; --scheduler must name them all", strings.Join(unheard, ", ")))
+	}
 	err = errors.Join(table.Print(os.Stdout), err)
 	for _, loss := range queueclient.ZoneLosses(replies) {
 		terminal.Line(os.Stdout, "- %s", loss)
 	}
 	return err
+}
+
+// unheardVoters returns the replicas that vote, by any of the replies, and gave none themselves.
+func unheardVoters(replies []*pb.GetReplicaResponse) []string {
+	unheard := map[string]bool{}
+	for _, reply := range replies {
+		for _, name := range reply.GetVoters() {
+			unheard[name] = true
+		}
+	}
+	for _, reply := range replies {
+		delete(unheard, reply.GetName())
+	}
+	return slices.Sorted(maps.Keys(unheard))
 }
 
 // queueFlags are the flags of a command that calls the scheduler.

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/pipeend"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
@@ -45,7 +47,7 @@ type Exec struct {
 }
 
 // Run runs the command once, and returns its exit code after all its output. It outlasts the loss of brokers and schedulers. After an
-// error, or once ctx has ended, the command is killed.
+// error, or once ctx has ended, the command is killed, even while Run waits for a write to Stdout or Stderr.
 func (e *Exec) Run(ctx context.Context) (exitCode int32, _ error) {
 	create := &pb.ExecCreate{Command: e.Command, Stdin: e.Stdin != nil, Terminal: e.Terminal, Term: e.Term}
 	created, err := Call(ctx, e.Servers, subletv1connect.ExecServiceClient.Exec, &pb.ExecRequest{Id: string(e.ID), Step: &pb.ExecRequest_Create{Create: create}})
@@ -53,8 +55,10 @@ func (e *Exec) Run(ctx context.Context) (exitCode int32, _ error) {
 		return 0, fmt.Errorf("exec in %s: %w", e.ID, err)
 	}
 	r := &runningExec{e, created.GetExecId()}
-	defer r.close(context.WithoutCancel(ctx))
 	ctx, stop := context.WithCancelCause(ctx)
+	closeOnce := sync.OnceFunc(func() { r.close(context.WithoutCancel(ctx)) })
+	context.AfterFunc(ctx, closeOnce)
+	defer closeOnce()
 	defer stop(nil)
 	go r.followSize(ctx)
 	go func() {
@@ -111,13 +115,14 @@ func writeAny(to io.Writer, data []byte) (err error) {
 	return err
 }
 
-// sendInput gives the command no end of its input after an error.
+// sendInput gives the command no end of its input after an error or an interrupt.
 func (r *runningExec) sendInput(ctx context.Context) error {
 	if r.Stdin == nil {
 		return nil
 	}
+	stdin := pipeend.Withhold(ctx, r.Stdin)
 	for offset, buffer := int64(0), make([]byte, container.MaxInputChunk); ; {
-		n, err := r.Stdin.Read(buffer)
+		n, err := stdin.Read(buffer)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return fmt.Errorf("standard input: %w", err)
 		}

@@ -52,7 +52,7 @@ func (c *execCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
-	e := &client.Exec{Command: c.Command, Stdout: os.Stdout, Stderr: os.Stderr, Waiting: notifyWaiting}
+	e := &client.Exec{Command: c.Command, Stdout: interruptible{ctx, os.Stdout}, Stderr: interruptible{ctx, os.Stderr}, Waiting: notifyWaiting}
 	e.Servers, e.ID, err = c.target(ctx, credentials)
 	if err != nil {
 		return exitError{Code: exitNotRun, Err: err}

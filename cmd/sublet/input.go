@@ -4,13 +4,10 @@ import (
 	"context"
 	"errors"
 	"os"
-	"time"
 
+	"sublet.example/sublet/internal/base/pipeend"
 	"sublet.example/sublet/mono"
 )
-
-// signalLag is how long after the end of a pipe the signal that ended it may be seen: Ctrl-C reaches its writer too.
-const signalLag = 200 * time.Millisecond
 
 var errInputInterrupted = exitError{Code: exitInterrupted, Err: errors.New("interrupted before its input was whole, so nothing was done")}
 
@@ -26,7 +23,7 @@ func readInput[T any](ctx context.Context, path string, read func(*os.File) (T, 
 		}
 		content, err = read(f)
 		if info, unknown := f.Stat(); unknown != nil || !info.Mode().IsRegular() && !info.IsDir() {
-			_ = mono.Sleep(ctx, signalLag)
+			_ = mono.Sleep(ctx, pipeend.SignalLag)
 		}
 		return content, err
 	})

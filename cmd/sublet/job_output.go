@@ -147,7 +147,7 @@ func (c *jobLogsCmd) Run(ctx context.Context) error {
 		notify("this is the output so far; " + progress(r.job))
 	}
 	unrun := r.unrun()
-	if err := c.show(ctx, r, os.Stdout); err != nil {
+	if err := c.show(ctx, r, interruptible{ctx, os.Stdout}); err != nil {
 		return err
 	}
 	return errors.Join(r.outcome(), unrun)

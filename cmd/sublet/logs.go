@@ -41,10 +41,10 @@ func (c *logsCmd) Run(ctx context.Context) error {
 		return c.ofTask(ctx, remote, queue.TaskID(number))
 	}
 	logs := &client.Logs{Brokers: liveOutputs(credentials, remote, c.Brokers), ID: container.ID(c.ID), Output: container.Output{Stderr: c.Stderr}}
-	err = logs.Copy(ctx, os.Stdout, false) // A wrong address, or a node that is gone, shows at once.
+	err = logs.Copy(ctx, interruptible{ctx, os.Stdout}, false) // A wrong address, or a node that is gone, shows at once.
 	if err == nil && c.Follow {
 		logs.Patience, logs.Waiting = client.RestartPatience, notifyWaiting
-		err = logs.Copy(ctx, os.Stdout, true)
+		err = logs.Copy(ctx, interruptible{ctx, os.Stdout}, true)
 	}
 	return errors.Join(err, dropped(logs))
 }
@@ -76,9 +76,9 @@ func (c *logsCmd) ofTask(ctx context.Context, remote *queueclient.Remote, id que
 	case err != nil || c.Follow:
 		return err
 	}
-	err = copyWhole(ctx, os.Stdout, outputOf(from, &task, container.Output{Stderr: c.Stderr}), task.State.Final())
+	err = copyWhole(ctx, interruptible{ctx, os.Stdout}, outputOf(from, &task, container.Output{Stderr: c.Stderr}), task.State.Final())
 	if err != nil || !both {
 		return err
 	}
-	return copyWhole(ctx, os.Stderr, outputOf(from, &task, container.Output{Stderr: true}), task.State.Final())
+	return copyWhole(ctx, interruptible{ctx, os.Stderr}, outputOf(from, &task, container.Output{Stderr: true}), task.State.Final())
 }

@@ -2,10 +2,12 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"os"
 	"time"
@@ -17,6 +19,8 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/archive"
+	"sublet.example/sublet/internal/base/pipeend"
 	"sublet.example/sublet/internal/ops/spool"
 	"sublet.example/sublet/internal/ops/terminal"
 	"sublet.example/sublet/mono"
@@ -30,12 +34,14 @@ const (
 	// inputGrace is how long run waits for a pipe to end before it submits. Input that is whole by then, and fits, goes in
 	// the spec, where it needs neither this process nor a node that can stream.
 	inputGrace = 20 * time.Millisecond
+	// detachGrace is how long a pipe has to show that it is empty, before --detach refuses it.
+	detachGrace = time.Second
 	// standbyWait is what a scheduler that is down adds to each check of them all.
 	standbyWait = 150 * time.Millisecond
 )
 
 var (
-	errDetachedPipe = errors.New("--detach: standard input has data; add --stdin - to send it with the task, or -n to leave it unread")
+	errDetachedPipe = errors.New("--detach: standard input has data, or may get some; add --stdin - to send it with the task, or -n to leave it unread")
 	errOldScheduler = errors.New("standard input is still open or too large for a spec, and a scheduler is too old to stream it; " +
 		"upgrade them all, or add -n if the task needs no input")
 )
@@ -72,35 +78,47 @@ func (c *runCmd) openInput(ctx context.Context, files []input) (*runInput, error
 	// The position stays where it is, so that `while read ...; do sublet run ...; done <list` sees every line.
 	at, err := in.file.Seek(0, io.SeekCurrent)
 	in.left, in.rest = max(0, info.Size()-at), io.NewSectionReader(in.file, at, math.MaxInt64-at)
+	in.rest = io.MultiReader(in.rest, endIfUnchanged{in.file, info})
 	return in, err
+}
+
+// endIfUnchanged follows a file's content. What was read of one that has changed may be a mix of two versions.
+type endIfUnchanged steadyFile
+
+func (f endIfUnchanged) Read([]byte) (int, error) {
+	return 0, cmp.Or(archive.CheckUnchanged(f.file, f.file.Name(), f.opened.Size(), f.opened.ModTime()), io.EOF)
 }
 
 // addTo puts the input in a spec if it can. Otherwise it sets StreamStdin, and returns what to stream.
 func (in *runInput) addTo(ctx context.Context, spec *container.Spec, detach bool) (*spool.Spool, error) {
-	room := max(0, apipb.MaxSpecBytes-apipb.SpecSize(spec))
+	stored := *spec
+	if in.left < 0 { // The task gets a pipe too, which no new open of /dev/stdin starts again.
+		stored.Labels = map[string]string{container.StdinLabel: container.StdinPipe}
+		maps.Copy(stored.Labels, spec.Labels)
+	}
+	room := max(0, apipb.MaxSpecBytes-apipb.SpecSize(&stored))
 	grace := inputGrace
 	if detach && in.named {
 		grace = math.MaxInt64
+	} else if detach {
+		grace = detachGrace
 	}
 	var whole bool
 	head, err := untilInterrupted(ctx, func() (head []byte, err error) {
 		head, whole, err = in.readFor(grace, room+1)
-		if whole && in.left < 0 && len(head) > 0 {
-			_ = mono.Sleep(ctx, signalLag)
+		if whole && in.left < 0 && (len(head) > 0 || detach) {
+			_ = mono.Sleep(ctx, pipeend.SignalLag)
 		}
 		return head, err
 	})
 	switch {
 	case err != nil:
 		return nil, err
-	case detach && !in.named && in.left < 0 && len(head) > 0: // It may be meant for the task, or for the loop that starts tasks.
+	case detach && !in.named && in.left < 0 && (len(head) > 0 || !whole): // It may be meant for the task, or for the loop that starts tasks.
 		return nil, errDetachedPipe
 	case whole:
-		spec.Stdin = head
-		return nil, nil
-	case detach && len(head) == 0: // Under ssh or CI, such a pipe never ends.
-		if terminal.Is(os.Stderr) {
-			notify("standard input has nothing yet, so the task gets none; --stdin - waits for it")
+		if spec.Stdin = head; len(head) > 0 {
+			spec.Labels = stored.Labels
 		}
 		return nil, nil
 	case detach:
@@ -109,7 +127,7 @@ func (in *runInput) addTo(ctx context.Context, spec *container.Spec, detach bool
 		return nil, fmt.Errorf("standard input: %w", spool.TooLarge(maxStreamedInput))
 	}
 	if in.left < 0 {
-		in.rest = lateEnd{ctx, in.rest}
+		in.rest = pipeend.Withhold(ctx, in.rest)
 	}
 	spec.StreamStdin = true
 	return spool.New(io.MultiReader(bytes.NewReader(head), in.rest), maxStreamedInput), nil
@@ -134,20 +152,6 @@ func (in *runInput) readFor(grace time.Duration, most int) (head []byte, whole b
 		}
 	}
 	return head, false, nil
-}
-
-// lateEnd reads a pipe, and withholds an end that an interrupt may have caused.
-type lateEnd struct {
-	ctx  context.Context
-	pipe io.Reader
-}
-
-func (l lateEnd) Read(buffer []byte) (int, error) {
-	n, err := l.pipe.Read(buffer)
-	if errors.Is(err, io.EOF) && mono.Sleep(l.ctx, signalLag) != nil {
-		return n, errInputInterrupted
-	}
-	return n, err
 }
 
 // checkStreaming fails if any scheduler is of 0.3.0. It would run the task with an empty input, and a standby may take over.

@@ -135,15 +135,46 @@ func TestAnOldStandbyStopsAStreamAndADeadOneDoesNot(t *testing.T) {
 	}
 }
 
-// Ctrl-C reaches the pipe's writer too, whose death may be seen before the signal is.
-func TestTheEndOfAPipeIsWithheldIfAnInterruptFollows(t *testing.T) {
-	for interruptAfter, want := range map[time.Duration]error{signalLag / 2: errInputInterrupted, time.Hour: nil} {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), interruptAfter)
-			defer cancel()
-			if got, err := io.ReadAll(lateEnd{ctx, strings.NewReader("cut")}); string(got) != "cut" || !errors.Is(err, want) {
-				t.Errorf("with an interrupt after %v: %q, %v", interruptAfter, got, err)
-			}
-		})
+func TestDetachRefusesAPipeThatIsStillSilent(t *testing.T) {
+	silent, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	in := &runInput{file: silent, rest: silent, left: -1}
+	if _, err := in.addTo(t.Context(), new(container.Spec), true); !errors.Is(err, errDetachedPipe) {
+		t.Errorf("while it is open: %v", err)
+	}
+	_ = writer.Close()
+	if _, err := in.addTo(t.Context(), new(container.Spec), true); err != nil {
+		t.Errorf("once it has ended with nothing: %v", err)
+	}
+}
+
+func TestStoredInputFromAPipeIsAPipeInTheTask(t *testing.T) {
+	pipe, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pipe.Close()
+	_, _ = writer.WriteString("1\n")
+	_ = writer.Close()
+	in, spec := &runInput{file: pipe, rest: pipe, left: -1, named: true}, new(container.Spec)
+	if _, err := in.addTo(t.Context(), spec, true); err != nil || spec.Labels[container.StdinLabel] != container.StdinPipe {
+		t.Errorf("%+v, %v", spec, err)
+	}
+}
+
+func TestAnInputFileThatChangesWhileItIsReadHasNoEnd(t *testing.T) {
+	file := createFile(t)
+	_, _ = file.WriteString("steps=10")
+	in, err := (&runCmd{Stdin: new(file.Name())}).openInput(t.Context(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer in.file.Close()
+	_, _ = file.WriteAt([]byte("steps=25000"), 0)
+	if text, err := io.ReadAll(in.rest); err == nil {
+		t.Errorf("%q passed for whole", text)
 	}
 }

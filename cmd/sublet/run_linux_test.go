@@ -99,7 +99,7 @@ func TestRunOnARealNodeIsLikeALocalCommand(t *testing.T) {
 		{`yes | $run -- head -1; echo $?`, `y 0`},
 		// The producer goes on only once the task has answered.
 		{`mkfifo back; (echo 1; read <back; echo 2) | $run -- cat | { read first; echo >back; echo $first; cat; }`, `1 2`},
-		{`mkfifo silent; $run -- true <>silent; echo $?; $run -d -- true <>silent`, `0 \d+`},
+		{`mkfifo silent; $run -- true <>silent; echo $?; $run -d -- true <>silent 2>refusal; echo $?; $run -d -n -- true <>silent`, `0 2 \d+`},
 		{`$run -- wc -c </dev/ptmx; $run -- wc -c 0>/dev/null`, `0 0`},
 		{`seq 2 | while read n; do $run -n -- echo $n; done`, `1 2`},
 		{`seq 2 >list; while read n; do $run -- echo $n; done <list`, `1 2`},

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,22 @@ func isNull(f *os.File) bool {
 	info, err := f.Stat()
 	null, other := os.Stat(os.DevNull)
 	return err == nil && other == nil && os.SameFile(info, null)
+}
+
+// interruptible gives up a write once ctx has ended, since one to a pipe that nobody reads never returns.
+type interruptible struct {
+	ctx context.Context
+	to  io.Writer
+}
+
+func (w interruptible) Write(data []byte) (int, error) {
+	if w.ctx.Err() == nil {
+		own := bytes.Clone(data) // The write may outlive this call.
+		if n, err := untilInterrupted(w.ctx, func() (int, error) { return w.to.Write(own) }); w.ctx.Err() == nil {
+			return n, err
+		}
+	}
+	return 0, context.Cause(w.ctx)
 }
 
 // followTask returns as soon as ctx ends, even if a write to a pipe that nobody reads never does.

@@ -5,6 +5,7 @@ import io
 import os
 import time
 import unittest
+from unittest import mock
 
 import sublet
 
@@ -45,6 +46,19 @@ class Exec(unittest.TestCase):
     def test_an_input_that_fails_is_an_error(self) -> None:
         with self.assertRaisesRegex(OSError, "a bad disk"):
             self.client.exec(self.task, ["wc", "-c"], stdin=Failing(b"part"))
+
+    def test_an_interrupt_that_ends_a_pipe_gives_the_command_no_end_of_input(self) -> None:
+        read, write = os.pipe()
+
+        class Interrupted(io.BytesIO):
+            def write(self, _: object) -> int:
+                os.close(write)
+                time.sleep(0.5)
+                raise KeyboardInterrupt
+
+        with open(read, "rb") as pipe, mock.patch("sublet._exec._SIGNAL_LAG", 60, create=True), self.assertRaises(KeyboardInterrupt):
+            self.client.exec(self.task, ["sh", "-c", "echo began; cat; touch whole"], stdin=pipe, stdout=Interrupted())
+        self.assertEqual(self.client.exec(self.task, ["test", "-e", "whole"]).returncode, 1)
 
     def test_bad_arguments_are_refused_by_name(self) -> None:
         bad: dict[str, object] = {"task": 1, "command": [], "stdin": "text", "stdout": io.StringIO(), "terminal": True}

@@ -15,6 +15,8 @@ from ._transport import Transport
 
 _EXEC = "sublet.v1.ExecService/Exec"
 _CHUNK = 256 << 10
+_SIGNAL_LAG = 0.2
+"""How many seconds after the end of a pipe the signal that ended it may be seen: Ctrl-C reaches its writer too."""
 
 
 def run(
@@ -54,6 +56,7 @@ class _Running:
     def __init__(self, transport: Transport, container: str, exec_id: str) -> None:
         self._transport, self._names = transport, {"id": container, "exec_id": exec_id}
         self._unsent: Exception | None = None
+        self._closed = threading.Event()
 
     def _step(self, **step: JSON) -> JSON:
         return self._transport.call(_EXEC, {**self._names, **step})
@@ -74,12 +77,18 @@ class _Running:
         raise self._unsent
 
     def send(self, source: BinaryIO) -> None:
-        """After a failure, the command gets no end of its input."""
+        """After a failure or an interrupt, the command gets no end of its input."""
         read = getattr(source, "read1", source.read)  # The second would wait for a whole chunk.
         offset = 0
         try:
-            while self._write(offset, data := read(_CHUNK)):
+            lag = 0 if hasattr(source, "seekable") and source.seekable() else _SIGNAL_LAG
+            while (data := read(_CHUNK)) != b"":
+                if self._closed.is_set() or not self._write(offset, data):
+                    return
                 offset += len(data)
+            if not self._closed.wait(lag):
+                while self._write(offset, b""):
+                    pass
         except Exception as error:  # noqa: BLE001 - receive raises it.
             self._unsent = error
 
@@ -96,5 +105,6 @@ class _Running:
                 return True
 
     def close(self) -> None:
+        self._closed.set()
         with suppress(Error):  # The node cleans up by itself in time.
             self._step(close={})

@@ -33,7 +33,7 @@ func TestAJobInAnImageKeepsItsResultsWhenItsNodesAndItsSchedulerAreGone(t *testi
 	for i := range tasks {
 		s.write(fmt.Sprintln("input", i), "admin", fmt.Sprint("in/", i))
 	}
-	job := strings.TrimSpace(s.sh(fmt.Sprintf(`echo typed | SUBLET_LOGIN=me:hunter2 sublet job submit --image %s/job:1 --array %d --cpu 0.1 --memory 32Mi \
+	job := strings.TrimSpace(s.sh(fmt.Sprintf(`echo typed | SUBLET_LOGIN=me:hunter2 SUBLET_LOGIN_REGISTRY=%s sublet job submit --image %[1]s/job:1 --array %d --cpu 0.1 --memory 32Mi \
 		--workdir /work --file 'in/{index}:/data/input' --stdin - --output result --output /tmp/large -- \
 		sh -c 'cat /data/input - >result; seq 100000 >/tmp/large; echo out $SUBLET_TASK_INDEX; echo err >&2'`, registry, tasks)))
 	s.sh("sublet job wait " + job)

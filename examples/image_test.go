@@ -32,7 +32,7 @@ func TestAnImageInstallsAPackageAsRootAndWritesToItsWorkdir(t *testing.T) {
 	}
 	registry, _ := linuxtest.Registry(t, oci.ImageConfig{WorkingDir: "/app"}, root)
 	c := realcluster.Start(t, realcluster.Options{AgentFlags: []string{"--containerd", socket, "--image-dir", filepath.Dir(socket), "--shared", mirror}})
-	c.Env = append(c.Env, "SUBLET_LOGIN=me:hunter2")
+	c.Env = append(c.Env, "SUBLET_LOGIN=me:hunter2", "SUBLET_LOGIN_REGISTRY="+registry)
 
 	script := c.Go(`"$EXAMPLES/image/run.sh" ` + registry + `/team/roots:1 --mount ` + mirror + `:/srv/mirror:ro`)
 	c.Disrupt(script, nil)

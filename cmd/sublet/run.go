@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 	"unicode/utf8"
@@ -46,22 +45,23 @@ type runCmd struct {
 type specFlags struct {
 	secretFlags
 
-	CPU          string            `default:"1" help:"Cores to request, such as 2, 0.5 or 500m. It is no limit: 0.6 for each busy thread fills a node best."`
-	Memory       string            `default:"256Mi" help:"Memory to request. The command is killed if it uses more."`
-	Image        string            `placeholder:"NAME" help:"Run in this image, in place of directly on the node."`
-	Login        string            `secret:"" placeholder:"USER:PASSWORD" help:"For the image's registry. Other users can see a flag, so prefer the variable."`
-	Env          map[string]string `short:"e" mapsep:"none" secret:"" env:"-" placeholder:"KEY=VALUE" help:"Set an environment variable."`
-	NodeSelector map[string]string `mapsep:"," distinct:"" env:"-" placeholder:"KEY=VALUE" help:"Run only on a node that has these labels."`
-	SpreadZones  bool              `env:"-" help:"Have tasks take turns over the zones that have room."`
-	Label        map[string]string `mapsep:"none" env:"-" placeholder:"KEY=VALUE" help:"Set a label. Tasks of one 'kind' run for a similar time."`
-	Port         []string          `env:"-" placeholder:"NAME" help:"Accept TCP connections. For the name http, listen on SUBLET_PORT_HTTP, and be reached at SUBLET_ADDRESS_HTTP."`
-	Workdir      string            `placeholder:"DIR" help:"The working directory."`
-	User         string            `placeholder:"USER[:GROUP]" help:"Run as this user, by name or number: one of the image's, in place of its own, or one that the node lists."`
-	Mount        []string          `env:"-" sep:"none" placeholder:"SOURCE[:TARGET][:ro]" help:"Show it one of the node's shared or visible folders, or a part of one."`
-	Priority     int32             `placeholder:"N" help:"Higher starts sooner and is reclaimed later."`
-	Notice       time.Duration     `help:"The time from SIGTERM to SIGKILL, when there is time."`
-	Deadline     time.Duration     `help:"Kill it after running for this long."`
-	Patience     time.Duration     `help:"Move it after waiting out a surge for this long, 2m to 24h (default: the pool's)."`
+	CPU           string            `default:"1" help:"Cores to request, such as 2, 0.5 or 500m. It is no limit: 0.6 for each busy thread fills a node best."`
+	Memory        string            `default:"256Mi" help:"Memory to request. The command is killed if it uses more."`
+	Image         string            `placeholder:"NAME" help:"Run in this image, in place of directly on the node."`
+	Login         string            `secret:"" placeholder:"USER:PASSWORD" help:"For the image's registry. Other users can see a flag, so prefer the variable."`
+	LoginRegistry string            `placeholder:"HOST[:PORT]" help:"The only registry that gets the login. SUBLET_LOGIN needs it."`
+	Env           map[string]string `short:"e" mapsep:"none" secret:"" env:"-" placeholder:"KEY=VALUE" help:"Set an environment variable."`
+	NodeSelector  map[string]string `mapsep:"," distinct:"" env:"-" placeholder:"KEY=VALUE" help:"Run only on a node that has these labels."`
+	SpreadZones   bool              `env:"-" help:"Have tasks take turns over the zones that have room."`
+	Label         map[string]string `mapsep:"none" env:"-" placeholder:"KEY=VALUE" help:"Set a label. Tasks of one 'kind' run for a similar time."`
+	Port          []string          `env:"-" placeholder:"NAME" help:"Accept TCP connections. For the name http, listen on SUBLET_PORT_HTTP, and be reached at SUBLET_ADDRESS_HTTP."`
+	Workdir       string            `placeholder:"DIR" help:"The working directory."`
+	User          string            `placeholder:"USER[:GROUP]" help:"Run as this user, by name or number: one of the image's, in place of its own, or one that the node lists."`
+	Mount         []string          `env:"-" sep:"none" placeholder:"SOURCE[:TARGET][:ro]" help:"Show it one of the node's shared or visible folders, or a part of one."`
+	Priority      int32             `placeholder:"N" help:"Higher starts sooner and is reclaimed later."`
+	Notice        time.Duration     `help:"The time from SIGTERM to SIGKILL, when there is time."`
+	Deadline      time.Duration     `help:"Kill it after running for this long."`
+	Patience      time.Duration     `help:"Move it after waiting out a surge for this long, 2m to 24h (default: the pool's)."`
 
 	Command []string `arg:"" optional:"" last:"" help:"The command and its arguments, after --."`
 }
@@ -95,12 +95,9 @@ func (c *specFlags) spec() (*container.Spec, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.Login != "" && c.Image != "" {
-		user, password, ok := strings.Cut(c.Login, ":")
-		if !ok {
-			return nil, errors.New("--login: must be USER:PASSWORD")
-		}
-		spec.Login = &container.Login{User: user, Password: password}
+	spec.Login, err = c.login()
+	if err != nil {
+		return nil, err
 	}
 	spec.Secrets, err = c.secrets()
 	if err != nil {

@@ -70,7 +70,7 @@ func (c *jobFetchCmd) saveTasks(ctx context.Context, r *jobReader) error {
 		} else if t.State != queue.Succeeded {
 			unsuccessful++
 		}
-		outputs, err := fetchedAs(queue.OutputsOf(r.job.GetOutputs(), uint64(queue.IndexOf(r.job, t.ID))), r.job.GetPackOutputs())
+		outputs, err := fetchedAs(queue.OutputsOfTask(queue.TaskID(r.job.GetId()), r.job.GetOutputs(), queue.IndexOf(r.job, t.ID)), r.job.GetPackOutputs())
 		clash = cmp.Or(clash, err)
 		saving.Go(func() error {
 			files, err := c.saveTask(ctx, r, t, outputs)

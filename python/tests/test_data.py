@@ -52,6 +52,14 @@ class Data(unittest.TestCase):
             job = self.client.submit(["sha256sum", "own"], tasks=tasks, files={"shared": bytes(shared)}, **SMALL)
             self.assertEqual([r.stdout[:64].decode() for r in self.client.results(job)], [hashlib.sha256(p).hexdigest() for p in parts])
 
+    def test_a_task_that_was_killed_or_never_began_has_no_whole_result(self) -> None:
+        killed = self.client.submit(["sh", "-c", "echo half >f; kill -ABRT $$"], outputs=["f"], **SMALL)
+        with self.assertRaises(sublet.Truncated) as cut:
+            next(self.client.results(killed, check=False)).file("f")
+        self.assertEqual(cut.exception.data, b"half\n")
+        with self.assertRaisesRegex(sublet.NotFound, "has not run"):
+            _ = next(self.client.results(self.client.submit(["no-such-program"], **SMALL), check=False)).stdout
+
     def test_no_archive_writes_through_a_link(self) -> None:
         packed, link = io.BytesIO(), tarfile.TarInfo("link")
         link.type, link.linkname = tarfile.SYMTYPE, str(self.dir.absolute())

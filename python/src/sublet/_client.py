@@ -356,7 +356,7 @@ class Client:
     def save(self, task: Task, name: str, to: str | os.PathLike[str]) -> None:
         """Writes such an output to a path as it comes. A folder, or the matches of a glob, become a new folder there."""
         read = partial(self._copy, task, _file_of(task, name))
-        save(name, is_archive(name) and self.job(task.job).pack_outputs, Path(to), read)
+        save(name, is_archive(name) and self.job(task.job).pack_outputs, Path(to), read, succeeded=task.state == "succeeded")
 
     def set_secret(self, name: str, value: Content, *, team: str = "") -> None:
         """Adds one of the team's secrets, or replaces its value for the attempts that start from now on."""
@@ -441,7 +441,7 @@ class Client:
 
     def _copy(self, task: Task, which: JSON, write: Callable[[bytes], object]) -> None:
         what = f"{which.get('file') or 'the output'} of task {task.index} of job {task.job}"
-        if not task.container:
+        if not task.container or (task.done and task.end and task.end.reason == "failed_to_start"):
             raise NotFound(f"{what}: the task has not run, and is {task.state}")
 
         def read(offset: int) -> JSON:
@@ -470,6 +470,8 @@ class Client:
                     offset += len(piece)
         if dropped:
             raise Truncated(f"{what}: the node dropped {dropped} bytes; this error's data has the rest")
+        if "file" in which and _was_killed(task):
+            raise Truncated(f"{what}: it may be cut, since the task was killed ({task.end}); this error's data has what there is")
 
 
 @contextmanager
@@ -539,6 +541,13 @@ def _file_of(task: Task, name: str) -> JSON:
     if not task.done:
         raise NotFound(f"task {task.index} of job {task.job} has no files yet: it is {task.state}")
     return {"file": _own_name(task, name)}
+
+
+def _was_killed(task: Task) -> bool:
+    """Whether a task that is done did not choose when to end. A signal gives a code of 128 plus its number."""
+    if task.state == "succeeded" or (task.end and task.end.reason == "bad_output"):
+        return False
+    return not task.end or task.end.reason != "exited" or 128 < task.end.exit_code <= 128 + 64
 
 
 def _own_name(task: Task, output: str) -> str:

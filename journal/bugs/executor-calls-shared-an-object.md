@@ -1,0 +1,13 @@
+# An executor's calls shared one object
+
+Found by the independent test of files and the executor.
+
+**How it showed.** Of 40 calls of `Model().fit`, each on a new object, 34 gave other results than in a `ProcessPoolExecutor`.
+
+**Cause.** A task kept each unpickled callable by its bytes, so equal objects became one.
+
+**Fix.** It is unpickled for each call. Keeping only plain functions would not do: their closures and globals travel by value too.
+
+**Cost.** A large closure is unpickled once a call. A cache in the main script's globals no longer lasts from call to call, though one in an imported module does.
+
+**Test.** `test_calls_in_one_task_share_no_object`.

@@ -1,0 +1,15 @@
+# An output folder was half replaced
+
+Found by the independent test of teams' guards.
+
+**How it showed.** `p/m` was a folder in one result, and a file in the next. `run` exited 125 with `p/a` new and `p/z` old, and deleted the rest of the download.
+
+**Cause.** Entries were renamed one by one, and the first failure ended that.
+
+**Fix.** All moves are planned first, and undone if one fails. The older files move out before any new one moves in, and are removed only once those are on the disk.
+`job fetch` replaces a folder by two renames. `run` can't, since the folder may be the present one, or be filled by other runs at the same time. If its output has no place,
+it keeps that as `sublet-unsaved-*`.
+
+**Cost.** Two renames for each file that `run` replaces. SIGKILL among the renames of a glob, or of a folder of `run`, leaves a part of the new files in place, and the older ones aside.
+
+**Tests.** `TestAnEntryOfAnotherKindLeavesNoMixOfTwoResults`, `TestAMoveThatFailsUndoesThoseBeforeIt`, `TestManyLayTheirFilesInOneFolderAtOnce`.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/pipeend"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
@@ -120,7 +119,7 @@ func (r *runningExec) sendInput(ctx context.Context) error {
 	if r.Stdin == nil {
 		return nil
 	}
-	stdin := pipeend.Withhold(ctx, r.Stdin)
+	stdin := WithholdEnd(ctx, r.Stdin)
 	for offset, buffer := int64(0), make([]byte, container.MaxInputChunk); ; {
 		n, err := stdin.Read(buffer)
 		if err != nil && !errors.Is(err, io.EOF) {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"os"
 
-	"sublet.example/sublet/internal/base/pipeend"
+	"sublet.example/sublet/client"
 	"sublet.example/sublet/mono"
 )
 
@@ -23,7 +23,7 @@ func readInput[T any](ctx context.Context, path string, read func(*os.File) (T, 
 		}
 		content, err = read(f)
 		if info, unknown := f.Stat(); unknown != nil || !info.Mode().IsRegular() && !info.IsDir() {
-			_ = mono.Sleep(ctx, pipeend.SignalLag)
+			_ = mono.Sleep(ctx, client.SignalLag)
 		}
 		return content, err
 	})

@@ -20,7 +20,6 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/archive"
-	"sublet.example/sublet/internal/base/pipeend"
 	"sublet.example/sublet/internal/ops/spool"
 	"sublet.example/sublet/internal/ops/terminal"
 	"sublet.example/sublet/mono"
@@ -107,7 +106,7 @@ func (in *runInput) addTo(ctx context.Context, spec *container.Spec, detach bool
 	head, err := untilInterrupted(ctx, func() (head []byte, err error) {
 		head, whole, err = in.readFor(grace, room+1)
 		if whole && in.left < 0 && (len(head) > 0 || detach) {
-			_ = mono.Sleep(ctx, pipeend.SignalLag)
+			_ = mono.Sleep(ctx, client.SignalLag)
 		}
 		return head, err
 	})
@@ -127,7 +126,7 @@ func (in *runInput) addTo(ctx context.Context, spec *container.Spec, detach bool
 		return nil, fmt.Errorf("standard input: %w", spool.TooLarge(maxStreamedInput))
 	}
 	if in.left < 0 {
-		in.rest = pipeend.Withhold(ctx, in.rest)
+		in.rest = client.WithholdEnd(ctx, in.rest)
 	}
 	spec.StreamStdin = true
 	return spool.New(io.MultiReader(bytes.NewReader(head), in.rest), maxStreamedInput), nil

@@ -6,7 +6,7 @@ Found by the independent test of the clients.
 
 **Cause.** The producer died first, and that end was sent at once. Only `run` held it back.
 
-**Fix.** Both clients hold back the end of any input that can't seek for 0.2 s, and drop it at an interrupt. Go has that once, in `pipeend`. A pipe does not say why it ended,
+**Fix.** Both clients hold back the end of any input that can't seek for 0.2 s, and drop it at an interrupt. Go has that once, in `client.WithholdEnd`. A pipe does not say why it ended,
 so a client that takes longer than that to see its own signal can still be misled.
 
 **Cost.** An exec that waits for the end of a pipe takes 0.2 s more.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -30,10 +31,8 @@ func splitRepeated(text string, flag *kong.Flag) ([]string, error) {
 		return []string{text}, nil
 	}
 	items := commaAndSpace.Split(strings.TrimSpace(text), -1)
-	for _, item := range items {
-		if several(item) {
-			return nil, errors.New("this may be one value or several; write a list, with each in quotes, as in ['a', 'b,c']")
-		}
+	if slices.ContainsFunc(items, several) {
+		return nil, errors.New("this may be one value or several; write a list, with each in quotes, as in ['a', 'b,c']")
 	}
 	return items, nil
 }

@@ -50,7 +50,7 @@ func respell(flag *kong.Flag) {
 
 // decodeDistinct is for a map with the tag "distinct", to whose keys a repeat of its flag may give no other values.
 func decodeDistinct(mapper kong.Mapper, call *kong.DecodeContext, into reflect.Value) error {
-	pairs, _ := into.Interface().(map[string]string)
+	pairs, _ := reflect.TypeAssert[map[string]string](into)
 	before := maps.Clone(pairs)
 	if err := mapper.Decode(call, into); err != nil {
 		return err

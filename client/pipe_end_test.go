@@ -1,4 +1,4 @@
-package pipeend
+package client
 
 import (
 	"bytes"
@@ -11,11 +11,11 @@ import (
 )
 
 func TestTheEndOfAPipeIsWithheldIfAnInterruptFollows(t *testing.T) {
-	for interruptAfter, want := range map[time.Duration]error{SignalLag / 2: ErrInterrupted, time.Hour: nil} {
+	for interruptAfter, want := range map[time.Duration]error{SignalLag / 2: errEndInDoubt, time.Hour: nil} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), interruptAfter)
 			defer cancel()
-			if got, err := io.ReadAll(Withhold(ctx, bytes.NewBufferString("cut"))); string(got) != "cut" || !errors.Is(err, want) {
+			if got, err := io.ReadAll(WithholdEnd(ctx, bytes.NewBufferString("cut"))); string(got) != "cut" || !errors.Is(err, want) {
 				t.Errorf("with an interrupt after %v: %q, %v", interruptAfter, got, err)
 			}
 		})

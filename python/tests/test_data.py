@@ -33,8 +33,9 @@ class Data(unittest.TestCase):
         (source / "deep/large").write_bytes(os.urandom(17 << 20))
         (source / "ünï").touch(0o750)
         (source / "link").symlink_to("/no/where")
+        (source / "near").symlink_to("deep/large")
         (source / "again").hardlink_to(source / "ünï")
-        options = SMALL | {"files": {"in": source}, "outputs": ["in/", "in/deep/large", "in/*k"], "key": "once"}
+        options = SMALL | {"files": {"in": source}, "outputs": ["in/", "in/deep/large", "in/*ar"], "key": "once"}
         job = self.client.wait(self.client.submit(["true"], **options))
         self.assertEqual(self.client.submit(["true"], **options).id, job.id)
         (task,) = self.client.tasks(job)
@@ -42,7 +43,8 @@ class Data(unittest.TestCase):
             self.client.save(task, name, self.dir / to)
         self.assertEqual(tree(self.dir / "back"), tree(source))
         self.assertTrue((self.dir / "large").read_bytes() == (source / "deep/large").read_bytes())
-        self.assertEqual(os.listdir(self.dir / "matches"), ["link"])
+        self.assertEqual(os.listdir(self.dir / "matches"), ["near"])
+        self.assertTrue((self.dir / "matches/near").read_bytes() == (source / "deep/large").read_bytes())
         self.assertRaisesRegex(sublet.InvalidArgument, "is there already", self.client.save, task, "in/", source)
 
     def test_files_that_fit_only_one_by_one_go_to_the_store(self) -> None:

@@ -116,7 +116,7 @@ func (e obstacleError) Error() string {
 	if e.mode&fs.ModeSymlink != 0 {
 		return e.name + " is a link, which is not followed, since a task may have left it"
 	}
-	return e.name + " is not a directory"
+	return "the folder " + e.name + ": not a directory"
 }
 
 // reach returns the deepest folder on the way to dir that exists.

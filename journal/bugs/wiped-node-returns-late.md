@@ -7,4 +7,4 @@ In one seed the ledger's disk stalls for 9 s just as the fault ends, and the gra
 
 **Not done.** A shorter wait would let a clone take the name of a node that is only cut off. A longer calm would make the search kinder.
 
-**Test.** `TestAWipedNodeLendsAgainSoonAfterTheLastFault`, which is expected to fail.
+**Test.** `TestAWipedNodeLendsAgainSoonAfterTheLastFault`, which is expected to fail on the second seed. The first passes since [a hello no longer puts the wait off](a-node-that-only-said-hello-was-never-lost.md).

@@ -39,7 +39,7 @@ class Unavailable(Error):
 
 
 class Truncated(Error):
-    """The node dropped the start of the output of a task that keeps only its tail."""
+    """An output is not whole: its task keeps only the tail, or was killed and may have left a file half written."""
 
     data: bytes
     """What is left."""

@@ -25,6 +25,7 @@ import (
 	"sublet.example/sublet/internal/base/entries"
 	"sublet.example/sublet/internal/batch/queue"
 	queueclient "sublet.example/sublet/internal/batch/queue/client"
+	"sublet.example/sublet/internal/ops/results"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	v1 "sublet.example/sublet/proto/sublet/v1"
 )
@@ -319,7 +320,7 @@ func (in input) read(f *os.File, up *uploader) (*v1.File, error) {
 	file := &v1.File{Path: in.path, Mode: 0o644 | uint32(info.Mode().Perm()&0o111), Archive: info.IsDir() && in.path != ""}
 	var content io.Reader = f
 	if file.GetArchive() {
-		packed := pipeFrom(func(to io.Writer) error { return packFolder(to, in.local) })
+		packed := results.PipeFrom(func(to io.Writer) error { return packFolder(to, in.local) })
 		defer packed.Close()
 		content = packed
 	} else if info.Mode().IsRegular() {

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/ops/results"
 )
 
 // outputToSave is one of a task's outputs.
@@ -23,8 +22,6 @@ func localFolder(local, output string) (folder string, takes func(name string) b
 	}
 	return filepath.Dir(local), takes
 }
-
-var pipeFrom = results.PipeFrom
 
 // checkApart takes a task's outputs by their local names. It fails if one would be saved beneath an entry of a folder or a glob, which the
 // task could make a link to anywhere on this machine.

@@ -7,6 +7,6 @@
 **Fix.** A link that matches is followed, as if it had been named in full, and one that leads nowhere is `bad_output`. It stays a link if it names another match. Links inside a folder stay links, as the manual says: a virtual environment needs them.
 `[!` and named classes are refused at submission. Translating them on the node would have left the wrong answer on nodes of 0.4.0.
 
-**Cost.** What a link leads to counts towards the output's size.
+**Cost.** What a link leads to counts towards the output's size. A glob that matches a dangling link now fails its task, and a test of the Python client that did so was changed.
 
 **Tests.** `TestAGlobFollowsTheLinksThatItTakes`, `TestAGlobThatAShellWouldReadOtherwiseIsRefused`.

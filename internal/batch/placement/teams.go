@@ -102,6 +102,12 @@ func (p *Placer[T]) InLine(id Team) int { return p.team(id).tasks }
 // Allows reports whether its team's quota lets a task start now.
 func (p *Placer[T]) Allows(task T, shape Shape) bool { return p.allows(p.keyOf(task, shape)) }
 
+// KeptForMore reports whether a node is kept for another request of a task's team, which the task can't pass, and which needs more than some room.
+func (p *Placer[T]) KeptForMore(node int, shape Shape, rank Rank, room grant.Resources) bool {
+	l := p.nodes[node].claim
+	return l != nil && l.Team == shape.Team && l.rank >= rank && l.Request != shape.Request && !l.Request.Fits(room)
+}
+
 // AwaitsQuota reports whether its quota lets a team start nothing now.
 func (p *Placer[T]) AwaitsQuota(id Team) bool { return p.allowance(p.team(id)).IsZero() }
 

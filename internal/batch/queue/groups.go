@@ -190,7 +190,8 @@ func (c *Core) rest(now mono.Time, g *group, pause time.Duration) {
 func (c *Core) gather(now mono.Time, g *group) {
 	c.dropOffers(now, g, func(p pick) bool {
 		node := c.session.Nodes()[p.node]
-		return p.phase != loading || !c.reserved[p.node].Fits(node.Free()) || !p.constraint().Allows(node)
+		return p.phase != loading || !c.reserved[p.node].Fits(node.Free()) || !p.constraint().Allows(node) ||
+			c.placer.KeptForMore(p.node, p.shape, g.rank(), node.Grant.Target.Beyond(c.reserved[p.node])) // Each would wait for the other.
 	})
 	switch holder := c.turn.Holder(); {
 	case len(g.offers) == g.queued():

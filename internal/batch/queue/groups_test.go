@@ -308,6 +308,7 @@ func TestNoGroupStarvesOrDeadlocks(t *testing.T) {
 
 func TestAGroupKeepsNoPartOfALimitThatATaskAheadOfItWaitsFor(t *testing.T) {
 	for name, limit := range map[string]func(*storedWorld){
+		"node":  func(w *storedWorld) { w.target = queuetest.Cores(4) },
 		"total": func(w *storedWorld) { w.total = grant.Total{CPU: 4 * grant.Core} },
 		"quota": func(w *storedWorld) {
 			w.SetTeams(&pb.Teams{Teams: []*v1.Team{{Name: DefaultTeam, Weight: 1, Quota: &v1.Resources{CpuMillis: 4000}}}})

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -365,10 +366,11 @@ func mountProc() error { return mountNew("/proc", "proc", noPrivileges|unix.MS_N
 
 func openGrafts(sources map[string]string, attributes uint64) ([]graft, error) {
 	var grafts []graft
-	for at, source := range sources {
-		tree, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	for _, at := range slices.Sorted(maps.Keys(sources)) { // Each comes after those above it.
+		source := sources[at]
+		tree, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
 		if err == nil {
-			err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | attributes})
+			err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | attributes})
 		}
 		if err != nil {
 			return nil, &fs.PathError{Op: "share", Path: source, Err: err}

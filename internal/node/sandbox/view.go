@@ -127,6 +127,17 @@ func (p *Plan) hideTargets() {
 			p.Hidden = append(p.Hidden, target)
 		}
 	}
+	for _, name := range p.Shared { // Each is shown under the name that it was given.
+		target, err := filepath.EvalSymlinks(name)
+		if err != nil || target == name {
+			continue
+		}
+		for _, path := range p.Hidden {
+			if beneath(path, []string{target}) {
+				p.Hidden = append(p.Hidden, filepath.Join(name, strings.TrimPrefix(path, target)))
+			}
+		}
+	}
 }
 
 // showNode builds the view of the node's files at root. The working directory is the container's scratch space.

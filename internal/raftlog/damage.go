@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"sublet.example/sublet/internal/base/durable"
 )
 
 // asidePrefix starts the name of a folder, in the data folder, that holds what was found damaged.
@@ -31,20 +33,46 @@ func (l *Log) openOrSetAside() (*disk, error) {
 	if !errors.Is(damage, ErrDamaged) || len(o.Members) == 1 {
 		return d, damage
 	}
-	aside, err := os.MkdirTemp(o.Dir, asidePrefix+time.Now().UTC().Format("20060102-150405-"))
-	// After a crash between them, a snapshot without its log is damage again.
-	for _, name := range []string{logFile, entriesFolder, snapshotFolder} {
-		if err == nil {
-			if err = os.Rename(filepath.Join(o.Dir, name), filepath.Join(aside, name)); errors.Is(err, fs.ErrNotExist) {
-				err = nil
-			}
-		}
+	aside, err := makeAside(o.Dir)
+	if err == nil {
+		err = moveLog(o.Dir, aside)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; and it could not be set aside: %w", damage, err)
 	}
 	o.Logger.Error("set a damaged copy aside, to copy it again from the other members", "member", o.Name, "to", aside, "cause", damage)
 	return openDisk(o.Dir, o.BeforeSync, l.stop)
+}
+
+func makeAside(dir string) (string, error) {
+	return os.MkdirTemp(dir, asidePrefix+time.Now().UTC().Format("20060102-150405-"))
+}
+
+// moveLog moves the label first. After a crash, a snapshot without it is damage, and is set aside in turn.
+func moveLog(from, to string) error {
+	for _, name := range []string{logFile, entriesFolder, snapshotFolder} {
+		if err := os.Rename(filepath.Join(from, name), filepath.Join(to, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// emptyInto moves all that an open disk holds to another folder. The library must not be running.
+func (d *disk) emptyInto(aside string) error {
+	d.relabelling.Lock()
+	defer d.relabelling.Unlock()
+	if err := errors.Join(moveLog(d.dir, aside), d.close()); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	d.bolt, d.entries, d.seats, d.reigns = nil, nil, nil, nil
+	d.label, d.term, d.last, d.snapshot, d.synced = label{}, 0, Position{}, Position{}, 0
+	d.mu.Unlock()
+	if err := errors.Join(durable.Sync(aside), os.Mkdir(filepath.Join(d.dir, snapshotFolder), 0o700)); err != nil {
+		return err
+	}
+	return d.prepare()
 }
 
 // hasSetAside reports whether a data folder holds anything that was set aside.

@@ -57,11 +57,13 @@ func damaged(dir string, cause error) error {
 
 // label says whose disk this is.
 type label struct {
-	Format  int
-	Name    string
-	Cluster grant.ClusterID
-	Removed []string
-	AllRead uint32 `json:",omitzero"` // As in Standing.
+	Format    int
+	Name      string
+	Cluster   grant.ClusterID
+	Removed   []string
+	AllRead   uint32 `json:",omitzero"` // As in Standing.
+	Committed uint64 `json:",omitzero"` // As in History.
+	Callers   []Peer `json:",omitzero"` // See outgrown.go.
 }
 
 // disk is a member's data folder: the log, the term and vote, and the newest snapshot. It adds what the library's
@@ -87,9 +89,10 @@ type disk struct {
 	term      uint64
 	last      Position // Of the log alone; zero if that is empty.
 	snapshot  Position
-	seats     []Seat // As found on opening.
-	logged    int64  // Bytes of entries since the last snapshot began.
-	written   int64  // The same, since it was opened.
+	seats     []Seat  // As found on opening.
+	reigns    []Reign // Of the snapshot and the log. Never changed in place.
+	logged    int64   // Bytes of entries since the last snapshot began.
+	written   int64   // The same, since it was opened.
 	failed    error
 	synced    uint64      // The last entry that is safe.
 	unsynced  int64       // Bytes of entries since the last sync began.

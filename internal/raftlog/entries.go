@@ -56,6 +56,9 @@ func (d *disk) append(entries []*raft.Log) error {
 	}
 	last := entries[len(entries)-1]
 	return d.write("append to the log", func() error { return d.entries.Append(entries) }, func(time.Duration) {
+		for _, e := range entries {
+			d.noteReignLocked(e)
+		}
 		d.last = Position{last.Term, last.Index}
 		d.logged, d.written, d.unsynced = d.logged+size, d.written+size, d.unsynced+size
 	})
@@ -88,7 +91,11 @@ func (d *disk) sync() error {
 // leader's own copy at once, so the transport holds each acknowledgement back until [disk.awaitSync] returns.
 func (k keptLog) StoreLogs(entries []*raft.Log) error {
 	e := k.log.engine.Load()
-	if e == nil || e.State() != raft.Leader || count(e.GetConfiguration().Configuration().Servers, isVoter) < 2 || k.unsyncedBytes() > installRate {
+	leads := e != nil && e.State() == raft.Leader
+	if leads {
+		markReign(entries[0])
+	}
+	if !leads || count(e.GetConfiguration().Configuration().Servers, isVoter) < 2 || k.unsyncedBytes() > installRate {
 		return k.disk.StoreLogs(entries)
 	}
 	defer k.didAppend.Fire()
@@ -159,6 +166,7 @@ func (d *disk) truncate(from uint64) error {
 	defer d.syncing.Unlock()
 	return d.write("truncate the log", func() error { return d.entries.DropFrom(from) }, func(time.Duration) {
 		d.last, d.synced = Position{before.Term, before.Index}, before.Index
+		d.dropReignsLocked(from)
 	})
 }
 
@@ -174,6 +182,7 @@ func (d *disk) inspectLog(first, last uint64, read func(uint64) (raft.Log, error
 		if e.Type == raft.LogConfiguration && index > d.snapshot.Index {
 			d.seats = seatsOf(raft.DecodeConfiguration(e.Data))
 		}
+		d.noteReignLocked(&e)
 		d.last, d.synced = Position{e.Term, e.Index}, e.Index
 	}
 	return nil

@@ -55,7 +55,7 @@ func (l *Log) Found(ctx context.Context, genesis Genesis) error {
 func (l *Log) foundIfAllEmpty(genesis Genesis) error {
 	answers, errs := l.ask(l.options.Members)
 	for _, p := range l.options.Members {
-		if a := answers[p.Name]; a.Cluster != 0 || a.SetAside || l.setAside {
+		if a := answers[p.Name]; a.Cluster != 0 || a.SetAside || l.setAside.Load() {
 			return ErrFounded
 		}
 		if err := errs[p.Name]; err != nil {

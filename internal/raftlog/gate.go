@@ -28,6 +28,8 @@ var (
 //  2. It takes their highest term, and votes only in later ones.
 //  3. Until its own log is as far along as the best answer, it votes only for candidates that are, and never for itself.
 //
+// A disk may also be of a history that was given up (fork.go), or from when its member was alone (outgrown.go).
+//
 // Of five, two may have forgotten, and then a third has the write. It may have got it only after it answered, from
 // the other that has forgotten. So an answer counts only if it was asked for when all who answer were already running.
 type gate struct {
@@ -37,6 +39,7 @@ type gate struct {
 	mu        sync.Mutex
 	answers   map[string]Standing // Each was asked for after this process started. They stop changing at the pass.
 	processes map[string]uint64   // The last that answered under each name, since it chose whom to skip.
+	callers   []Peer              // Members that only their own calls have named.
 	skipped   string
 	waived    []string          // The operator says that these are gone for good.
 	term      uint64            // The highest term of the answers, from the pass on.
@@ -73,7 +76,7 @@ func (g *gate) othersLocked(own Standing) []Peer {
 			named = append(named, seat.Peer)
 		}
 	}
-	return slices.DeleteFunc(named, func(p Peer) bool {
+	return slices.DeleteFunc(append(named, g.callers...), func(p Peer) bool {
 		seen := skip[p.Name]
 		skip[p.Name] = true
 		return seen || slices.Contains(g.waived, p.Name)
@@ -168,10 +171,17 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 	if saysRemoved(own, g.answers) {
 		return 0, 0, ErrRemoved
 	}
+	outvoted, fork := g.outvotedLocked(own)
+	if errors.Is(fork, errForked) {
+		return 0, 0, fork
+	}
 	cluster, witness, term := own.Cluster, g.self, own.Term
 	var missing []string
 	for _, p := range g.othersLocked(own) {
 		a, answered := g.answers[p.Name]
+		if slices.Contains(outvoted, p.Name) && !a.settled() {
+			continue
+		}
 		switch {
 		case !answered && p.Name == g.skipped:
 		case !answered:
@@ -197,13 +207,13 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 			"; if one is gone for good, see `sublet ledger remove --help`",
 		}
 	}
-	if err := errors.Join(g.mayTrustVouchersLocked(), g.mayCopyLocked(own)); err != nil {
+	if err := errors.Join(fork, g.mayTrustVouchersLocked(), g.mayCopyLocked(own)); err != nil {
 		return 0, 0, err
 	}
 	if cluster == 0 {
 		return 0, 0, errUnfounded
 	}
-	maps.DeleteFunc(g.answers, func(_ string, a Standing) bool { return a.Cluster != cluster })
+	maps.DeleteFunc(g.answers, func(name string, a Standing) bool { return a.Cluster != cluster || slices.Contains(outvoted, name) })
 	g.term, g.index = term, own.Last.Index
 	for _, a := range g.answers {
 		g.index = max(g.index, a.Last.Index)

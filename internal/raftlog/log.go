@@ -1,6 +1,6 @@
 // Package raftlog replicates a log over one, three or five members, with hashicorp/raft.
 //
-// It adds what the library leaves out: a gate that makes an old or empty disk harmless (gate.go, fence.go and pact.go), checksums and a
+// It adds what the library leaves out: a gate that makes an old or empty disk harmless (gate.go, fence.go, pact.go and fork.go), checksums and a
 // safe stop (disk.go), appends that wait for an absent peer (transport.go), an election within moments of a
 // leader's death (succession.go), and a lead that goes to whoever can commit in time (progress.go).
 // It knows nothing of what the entries mean.
@@ -72,6 +72,7 @@ type Options struct {
 	AddsMembers bool
 	// Readiness, if set, says whether the member's owner could use the lead now. It must not wait.
 	Readiness func() Readiness
+	Database  Database // Set it if the Machine has one.
 }
 
 // WithDefaults fills in what o leaves nil.
@@ -104,7 +105,7 @@ type Log struct {
 	disk     *disk
 	gate     *gate
 	pacts    *pacts
-	setAside bool // Its folder holds a damaged copy.
+	setAside atomic.Bool // Its folder holds a damaged copy.
 	applier  *applier
 	gatherer gatherer
 	joiners  joiners
@@ -116,11 +117,12 @@ type Log struct {
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	rested   atomic.Int64 // A time.Duration: the rests of the snapshot under way.
-	waiting  atomic.Pointer[string]
-	yielded  atomic.Pointer[yield]
-	engine   atomic.Pointer[engine] // Nil until the gate is passed.
-	changing *semaphore.Weighted    // Held through a change of members.
+	hasSeated atomic.Bool  // This process has given another member a seat.
+	rested    atomic.Int64 // A time.Duration: the rests of the snapshot under way.
+	waiting   atomic.Pointer[string]
+	yielded   atomic.Pointer[yield]
+	engine    atomic.Pointer[engine] // Nil until the gate is passed.
+	changing  *semaphore.Weighted    // Held through a change of members.
 }
 
 // engine is the library, running.
@@ -158,7 +160,8 @@ func Open(options Options, machine Machine) (*Log, error) {
 	if l.disk, err = l.openOrSetAside(); err != nil {
 		return nil, err
 	}
-	l.setAside = hasSetAside(options.Dir)
+	l.setAside.Store(hasSetAside(options.Dir))
+	l.gate.callers = l.disk.label.Callers
 	if owner := l.disk.label.Name; owner != "" && owner != options.Name {
 		return nil, errors.Join(fmt.Errorf("%s belongs to member %q, not %q", options.Dir, owner, options.Name), l.disk.close())
 	}
@@ -197,6 +200,7 @@ func (l *Log) run() error {
 	l.workers.Go(func() { l.probeLinks(dialled) })
 	l.workers.Go(func() { l.probeLinks(large) })
 	l.workers.Go(func() { l.compact(e) })
+	l.workers.Go(func() { l.saveCommitted(e) })
 	l.workers.Go(l.keepPacts)
 	l.workers.Go(l.awaitUpgrade)
 	if l.options.AddsMembers {
@@ -216,10 +220,17 @@ func (l *Log) run() error {
 
 // passGate asks the others until all have answered, then saves their cluster id and their highest term.
 func (l *Log) passGate() error {
+	if !l.listenIfAlone() {
+		return l.Err()
+	}
 	remindAt := time.Now().Add(2 * time.Second)
 	for {
 		errs := l.askForGate()
-		cluster, term, err := l.gate.pass(l.Standing())
+		own, err := l.standingAtGate()
+		if err != nil {
+			return err
+		}
+		cluster, term, err := l.gate.pass(own)
 		if err == nil {
 			l.pacts.takeUp(l.gate.heard())
 			if err := l.disk.claim(l.options.Name, cluster, term); err != nil {
@@ -229,6 +240,12 @@ func (l *Log) passGate() error {
 		}
 		if errors.Is(err, ErrRemoved) {
 			return err
+		}
+		if errors.Is(err, errForked) {
+			if err := l.startOver(); err != nil {
+				return err
+			}
+			continue
 		}
 		if l.options.Role != pki.Broker {
 			err = WithoutAdvice(err)
@@ -306,7 +323,7 @@ func (l *Log) sleep(d time.Duration) bool {
 func (l *Log) Standing() Standing {
 	pacts := l.pacts.standing() // First, so that the position beside a pledge is from after it.
 	s := l.disk.standing()
-	s.Name, s.Reads, s.Pacts, s.SetAside = l.options.Name, l.options.Reads, pacts, l.setAside
+	s.Name, s.Reads, s.Pacts, s.SetAside = l.options.Name, l.options.Reads, pacts, l.setAside.Load()
 	s.Zone, s.Process = l.options.Zone, l.process
 	e := l.engine.Load()
 	if e == nil {

@@ -31,6 +31,7 @@ const snapshotFormat = 1
 type roll struct {
 	Format           int
 	Members, Removed []string
+	Reigns           []Reign `json:",omitzero"`
 }
 
 func (r roll) write(w io.Writer, state func(io.Writer) error) error {
@@ -125,7 +126,9 @@ func (a *applier) Snapshot() (raft.FSMSnapshot, error) {
 		return nil, a.broken
 	}
 	write, release := a.machine.Snapshot()
-	return snapshot{a.roll, write, release, a.rest}, nil
+	r := a.roll
+	r.Reigns = a.disk.history().Reigns
+	return snapshot{r, write, release, a.rest}, nil
 }
 
 func (a *applier) Restore(from io.ReadCloser) error {

@@ -65,6 +65,7 @@ func (l *Log) Add(ctx context.Context, p Peer) error {
 	if err := l.checkNewcomer(own, p); err != nil || own.Votes(p.Name) {
 		return err
 	}
+	l.hasSeated.Store(true)
 	id, address := raft.ServerID(p.Name), raft.ServerAddress(p.Address)
 	if err := l.await(ctx, func(e *engine) raft.Future { return e.AddNonvoter(id, address, 0, enqueueTimeout) }); err != nil {
 		return err

@@ -173,13 +173,7 @@ func TestASavedFolderOpens(t *testing.T) {
 	if *writeSample {
 		const sample = "testdata/folder-v2"
 		check(t, foundWith(t, sample, " second", " third").close())
-		for _, path := range []string{sample + "/log.db", sample + "/entries/000000000001"} {
-			content, err := os.ReadFile(path)
-			var packed bytes.Buffer
-			w := gzip.NewWriter(&packed)
-			_, _ = w.Write(content)
-			check(t, errors.Join(err, w.Close(), os.Remove(path), os.WriteFile(path+".gz", packed.Bytes(), 0o600)))
-		}
+		pack(t, sample)
 	}
 	for _, sample := range []string{"testdata/folder-v1", "testdata/folder-v2"} {
 		dir := unpack(t, sample)
@@ -189,6 +183,16 @@ func TestASavedFolderOpens(t *testing.T) {
 				t.Errorf("%s has %q", sample, got.String())
 			}
 		}
+	}
+}
+
+func pack(t *testing.T, sample string) {
+	for _, path := range []string{sample + "/log.db", sample + "/entries/000000000001"} {
+		content, err := os.ReadFile(path)
+		var packed bytes.Buffer
+		w := gzip.NewWriter(&packed)
+		_, _ = w.Write(content)
+		check(t, errors.Join(err, w.Close(), os.Remove(path), os.WriteFile(path+".gz", packed.Bytes(), 0o600)))
 	}
 }
 

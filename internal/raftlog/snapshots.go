@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -84,7 +85,9 @@ func (d *disk) inspectSnapshot() error {
 			return err
 		}
 		defer content.Close()
-		d.snapshot, d.seats = Position{meta.Term, meta.Index}, seatsOf(meta.Configuration)
+		r, _, _ := readRoll(content) // A newer format is no damage. Restoring it says what is wrong.
+		d.setSnapshotLocked(Position{meta.Term, meta.Index}, r.Reigns)
+		d.seats = seatsOf(meta.Configuration)
 	}
 	newest, err := d.newestByName()
 	if err == nil && newest != d.snapshot {
@@ -99,9 +102,11 @@ type sink struct {
 	disk     *disk
 	position Position
 	unsynced int
+	start    []byte // Enough to hold its roll.
 }
 
 func (s *sink) Write(p []byte) (int, error) {
+	s.start = append(s.start, p[:min(len(p), maxGreeting-len(s.start))]...)
 	n, err := s.SnapshotSink.Write(p)
 	if s.unsynced += n; err == nil && s.unsynced >= syncEvery {
 		s.unsynced = 0
@@ -126,8 +131,9 @@ func (s *sink) Close() error {
 	if err := s.SnapshotSink.Close(); err != nil {
 		return s.disk.broken("finish a snapshot", err)
 	}
+	r, _, _ := readRoll(bytes.NewReader(s.start)) // Restoring it says what is wrong.
 	s.disk.mu.Lock()
 	defer s.disk.mu.Unlock()
-	s.disk.snapshot = s.disk.snapshot.later(s.position)
+	s.disk.setSnapshotLocked(s.position, r.Reigns)
 	return nil
 }

@@ -118,6 +118,7 @@ type Standing struct {
 	AllRead  uint32   `json:",omitzero"` // The newest format that every member has been heard to read.
 	SetAside bool     // Its folder holds a damaged copy.
 	Moved    []Peer   `json:",omitzero"` // See [Moves].
+	History  *History `json:",omitzero"` // Only for a member that is starting.
 	Pacts
 
 	Phase    Phase

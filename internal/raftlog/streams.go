@@ -35,6 +35,7 @@ type greeting struct {
 	Cluster   grant.ClusterID
 	Replicate bool
 	Starting  bool   // It has yet to pass its gate.
+	Seated    bool   `json:",omitzero"` // Its own log gives it a seat.
 	Address   string `json:",omitzero"` // Its own, as its settings have it.
 	Skips     string `json:",omitzero"` // It means to pass its gate without this member: see fence.go.
 	Large     bool   `json:",omitzero"` // It is padded to fill a packet, and so is its answer.
@@ -141,8 +142,10 @@ func (l *Log) answer(hello greeting) Standing {
 	if validName.MatchString(hello.Skips) {
 		l.pacts.fence(hello.Skips, termUnknown)
 	}
+	l.noteCaller(hello)
 	own := l.Standing()
 	if hello.Starting {
+		own.History = l.history()
 		l.gate.sawStart(hello.From, own)
 		l.noteStart(Peer{hello.From, hello.Address}, own)
 	}
@@ -164,7 +167,9 @@ func (l *Log) greet(ctx context.Context, p Peer, hello greeting) (r reply, err e
 // exchange signs a greeting, sends it and reads the answer. It closes the connection if that fails.
 func (l *Log) exchange(ctx context.Context, s *stream, p Peer, hello greeting) (reply, error) {
 	hello.From, hello.Address = l.options.Name, l.address(Peer{Name: l.options.Name})
-	hello.Cluster, hello.Starting = l.disk.standing().Cluster, l.engine.Load() == nil
+	own := l.Standing()
+	hello.Cluster, hello.Starting = own.Cluster, l.engine.Load() == nil
+	_, hello.Seated = own.Seat(own.Name)
 	stop, began := context.AfterFunc(ctx, s.close), time.Now()
 	var answer Standing
 	err := send(s, hello, hello.Large)

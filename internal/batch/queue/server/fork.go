@@ -1,0 +1,34 @@
+package server
+
+import (
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+
+	"sublet.example/sublet/internal/batch/queue/store"
+)
+
+// A replica is its log's [raftlog.Database], so that a folder from before a restore, or from before the queue grew, is set aside whole.
+
+func (r *replica) Origin() string { return r.head.Load().GetQueue() }
+
+func (r *replica) Holds(term uint64, data []byte) (bool, error) {
+	e, err := store.UnpackAfter(data, math.MaxUint64)
+	return e.GetTerm() == term && e.GetChange() != nil && e.GetSequence() <= r.head.Load().GetSequence(), err
+}
+
+func (r *replica) MoveTo(aside string) error {
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	o := r.options
+	dir := o.path(databaseFolder)
+	if err := errors.Join(r.swap(nil), os.Rename(dir, filepath.Join(aside, databaseFolder)), syncPath(aside), syncPath(o.Dir)); err != nil {
+		return err
+	}
+	s, err := store.Open(o.files, dir, o.Logger)
+	if err != nil {
+		return err
+	}
+	return errors.Join(o.noteCopied(s.Head()), r.swap(s))
+}

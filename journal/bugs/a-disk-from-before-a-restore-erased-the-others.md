@@ -1,0 +1,24 @@
+# One disk from before a restore erased the other two
+
+**Found by** the independent test of the operator's tools, and for a queue that had grown by that of the core.
+
+**How it showed.** The queue was restored, or all of the ledger's disks were put back. Later one member started on a disk from between the backup and the restore.
+It took the lead, and every write since the restore was gone. With equal terms it followed with another state, unseen.
+A scheduler's folder from when it was alone founded a second log, and then kept the others from restarting.
+
+**Cause.** Two histories had one cluster id, and used the same terms. The gate and Raft compare only positions.
+
+**Fix.** A leader puts a random id in the empty entry that begins its term, which 0.4.0 stores and ignores. Each snapshot lists the last 256, and the label notes once a term what is committed.
+The gate compares the lists. Logs that Raft could have made are left to it. Otherwise a disk that most members contradict is set aside, and with no majority the members wait.
+The queue's database is ahead of any snapshot, so it is asked whether it holds an entry that differs, and is set aside with the log. Two logs of one queue id count as two histories.
+
+**Not chosen.**
+- A new cluster id at a restore: a snapshot of a whole disk can't be seen, and the id would have to change under running members.
+- Terms from the clock: a clock can be put back too, and a state that was built from the dropped entries would stay.
+- A random step in the term at a cold start: members that drew different steps could refuse each other's votes for good.
+- Setting aside every log that differs: each leader that crashes under load would copy the whole queue.
+
+**Cost.** One more write of the label in each term, which nothing waits for. A scheduler that sets its folder aside needs room for two databases.
+The starting member and most of the others must be of 0.5.0, and two histories that 0.4.0 wrote at the very same positions can't be told apart.
+
+**Tests.** `TestADiskOfAHistoryThatWasGivenUpIsCopiedAgain` and its neighbours, `TestAFolderFromBeforeARestoreIsCopiedAgain` and `TestAFolderFromBeforeTheQueueGrewIsCopiedAgain`.

@@ -15,6 +15,9 @@ import (
 // maxStrangers bounds the other clusters that a broker has yet to tell the ledger of. One is proof enough.
 const maxStrangers = 8
 
+// maxUnjudged bounds the same for stamps.
+const maxUnjudged = 64
+
 // neverGiven stands for a stamp of a cluster that the ledger's history never was. That proves a rollback as well: the
 // disks are from before the ledger took that id, and whoever has linked since has no stamp of the old one.
 var neverGiven = api.Stamp{At: math.MaxInt64}
@@ -30,6 +33,9 @@ type lineage struct {
 
 	seen      api.Stamp // The newest in any result.
 	overheard api.Stamp // The latest of another era that an agent or a scheduler has shown.
+	// unjudged has the witnesses' stamps of other eras, one for each, until the ledger has seen them. Ticks show them in turn,
+	// since the latest may be from after a rollback.
+	unjudged []api.Stamp
 	// strangers has the other clusters that a witness has been in, each with the latest Unix time at which one was let in.
 	strangers map[grant.ClusterID]int64
 	proven    bool // The answer to a tick that named a stranger has not explained it.
@@ -59,6 +65,9 @@ func (l *lineage) join(r *ledger.Result, wall time.Time) {
 // testify adds to a batch what the ledger should be shown.
 func (l *lineage) testify(now mono.Time, b *ledger.Batch) {
 	b.Seen, b.Overheard = l.seen, l.overheard
+	if b.Tick != nil && len(l.unjudged) > 0 {
+		b.Overheard = l.unjudged[0]
+	}
 	if l.proven {
 		b.Overheard = neverGiven
 	}
@@ -80,6 +89,7 @@ func (l *lineage) committed(b *ledger.Batch, r *ledger.Result) {
 	default:
 		l.overhearStamp(r.Stamp)
 	}
+	l.unjudged = slices.DeleteFunc(l.unjudged, func(s api.Stamp) bool { return s == b.Overheard })
 	if b.Overheard == neverGiven && b.Tick != nil && b.Cluster == l.cluster {
 		l.strangers, l.proven = nil, false
 	}
@@ -107,6 +117,7 @@ func (l *lineage) straysFor(maxLease time.Duration) time.Duration {
 func (l *lineage) overhear(cluster grant.ClusterID, s api.Stamp, at int64) (news bool) {
 	if cluster == l.cluster {
 		l.overhearStamp(s)
+		l.awaitJudgement(s)
 		return false
 	}
 	if cluster == 0 || at <= 0 || len(l.strangers) >= maxStrangers || slices.Contains(l.earlier, cluster) {
@@ -117,6 +128,15 @@ func (l *lineage) overhear(cluster grant.ClusterID, s api.Stamp, at int64) (news
 	}
 	l.strangers[cluster] = max(l.strangers[cluster], at)
 	return true
+}
+
+func (l *lineage) awaitJudgement(s api.Stamp) {
+	switch i := slices.IndexFunc(l.unjudged, func(o api.Stamp) bool { return o.Era == s.Era }); {
+	case i >= 0:
+		l.unjudged[i].At = max(l.unjudged[i].At, s.At)
+	case s.Era != l.seen.Era && s.At > 0 && len(l.unjudged) < maxUnjudged:
+		l.unjudged = append(l.unjudged, s)
+	}
 }
 
 // overhearStamp goes by the clock alone. Of two stamps of past eras the later is the better proof, whichever era has the higher number.

@@ -127,3 +127,20 @@ func copyOf(t *testing.T, l *ledger.Ledger) *ledger.Ledger {
 	equal(t, "the copy", err, nil)
 	return l
 }
+
+func TestALaterStampDoesNotHideTheProofOfARollback(t *testing.T) {
+	proof, later := api.Stamp{Era: 2, At: 10}, api.Stamp{Era: 5, At: 20}
+	for _, order := range [][]api.Stamp{{proof, later}, {later, proof}} {
+		l, shown := lineage{cluster: 7, seen: api.Stamp{Era: 9, At: 30}}, map[api.Stamp]bool{}
+		for _, s := range order {
+			l.overhear(7, s, 0)
+		}
+		for range order {
+			b := ledger.Batch{Cluster: 7, Tick: new(ledger.Tick)}
+			l.testify(0, &b)
+			l.committed(&b, &ledger.Result{Cluster: 7, Stamp: l.seen})
+			shown[b.Overheard] = true
+		}
+		equal(t, "both were shown", shown[proof] && shown[later], true)
+	}
+}

@@ -88,6 +88,8 @@ type Head struct {
 	DoubtedAbove uint64        // The SessionFloor of the cold start with which that doubt began.
 	RolledBackAt time.Duration // When a rollback was last noticed, or zero.
 	ColdAt       time.Duration // Format 4. When all members last started together, or it was restored or rolled back; or zero.
+	// Format 5. Leaps has that of the cold start with which the doubt began, and the latest within it. Never changed in place.
+	Leaps []Leap
 	// StraysUntil is when no container that a restore or a rollback made the ledger forget can be running any more.
 	// No rule reads it. Brokers lend nothing until then, or such a container could run beside its task's next.
 	StraysUntil time.Duration

@@ -21,12 +21,23 @@ const (
 	eraSpread     = 1 << 20
 	sessionSpread = 1 << 24
 	maxEarlier    = 16 // In [Head].
+	maxLeaps      = 256
 )
+
+// Leap is the clock's step from the last stamp of one term to the first era of the next.
+type Leap struct {
+	From  api.Stamp
+	ToEra uint64
+}
+
+func (l Leap) skips(s api.Stamp) bool {
+	return s.Era < l.ToEra && (s.Era > l.From.Era || s.At > l.From.At)
+}
 
 // beginTerm takes the random steps. Session numbers go into container ids, so they must not repeat even if nobody is
 // left who can prove a rollback.
 func (l *Ledger) beginTerm(e *Entry) {
-	h, random := &l.head, l.random(e)
+	h, random, before := &l.head, l.random(e), l.head.Now
 	h.Now.Era += random.Uint64() % eraSpread
 	if e.Cold && h.Term != 0 {
 		for _, p := range h.Pools {
@@ -34,11 +45,17 @@ func (l *Ledger) beginTerm(e *Entry) {
 		}
 		h.SessionFloor += sessionSpread + random.Uint64()%sessionSpread
 		if h.Now.At >= h.DoubtUntil {
-			h.DoubtedAbove, h.DoubtedFrom = h.SessionFloor, h.Wall
+			h.DoubtedAbove, h.DoubtedFrom, h.Leaps = h.SessionFloor, h.Wall, nil
 		}
 		h.DoubtUntil = h.Now.At + doubtFor
 		if h.Format >= Format4 {
 			h.noteColdStart()
+		}
+	}
+	if h.Format >= Format5 && h.Now.At < h.DoubtUntil {
+		h.Leaps = append(slices.Clone(h.Leaps), Leap{before, h.Now.Era + 1})
+		if len(h.Leaps) > maxLeaps {
+			h.Leaps = slices.Delete(h.Leaps, 1, 2)
 		}
 	}
 }
@@ -48,7 +65,8 @@ func (l *Ledger) random(e *Entry) *rand.PCG { return rand.NewPCG(e.Seed, uint64(
 
 // neverGave reports whether s can't be from this history, in which every earlier era ended by EraStart.
 func (h *Head) neverGave(s api.Stamp) bool {
-	return s.At > h.Now.At || s.Era != h.Now.Era && s.At > h.EraStart
+	return s.At > h.Now.At || s.Era != h.Now.Era && s.At > h.EraStart ||
+		h.Format >= Format5 && s.Era > h.Now.Era || slices.ContainsFunc(h.Leaps, func(l Leap) bool { return l.skips(s) })
 }
 
 // provesRollback reports whether a batch shows something that this ledger gave out and has forgotten.

@@ -167,3 +167,20 @@ func TestAnOlderFormatKeepsItsOwnRuleUntilTheNewestIsTakenUp(t *testing.T) {
 	r.Apply(&Entry{Format: Format3, Term: 2, Seed: 111})
 	equal(t, "the format after an entry that was overtaken", r.Format(), Format)
 }
+
+func TestAWitnessProvesARollbackAfterLaterElectionsToo(t *testing.T) {
+	for seed := range uint64(20) {
+		for _, lostTerm := range []uint64{2, 3} {
+			undone, r := newRig(DefaultLimits), newRig(DefaultLimits)
+			undone.lead(2, 111, false, time.Second)
+			r.lead(2, 111, false, time.Second)
+			undone.lead(lostTerm, 1000+seed, false, 2*time.Second)
+			r.lead(3, 2000+seed, true, 4*time.Second)
+			r.lead(4, 3000+seed, seed%2 == 0, time.Second)
+			replica, err := read(r.Snapshot()).load()
+			equal(t, "the load", err, nil)
+			r.Ledger = replica
+			equal(t, "the batch", r.show(Batch{Overheard: undone.Now()}).Verdict, Fenced)
+		}
+	}
+}

@@ -19,6 +19,7 @@ func headTo(h ledger.Head) *pb.Head {
 		Format: h.Format, SessionFloor: h.SessionFloor, DoubtUntil: int64(h.DoubtUntil), RolledBackAt: int64(h.RolledBackAt),
 		StraysUntil: int64(h.StraysUntil), StraysLimit: int64(h.StraysLimit), Earlier: apipb.Each(h.Earlier, number[uint64]),
 		ColdAt: int64(h.ColdAt), BeganAt: int64(h.BeganAt), Wall: h.Wall, DoubtedFrom: h.DoubtedFrom, DoubtedAbove: h.DoubtedAbove,
+		Leaps: apipb.Each(h.Leaps, leapTo),
 	}
 }
 
@@ -34,7 +35,14 @@ func headFrom(m *pb.Head) ledger.Head {
 		DoubtUntil: time.Duration(m.GetDoubtUntil()), RolledBackAt: time.Duration(m.GetRolledBackAt()), StraysUntil: time.Duration(m.GetStraysUntil()),
 		ColdAt: time.Duration(m.GetColdAt()), BeganAt: time.Duration(m.GetBeganAt()), Wall: m.GetWall(), DoubtedFrom: m.GetDoubtedFrom(),
 		StraysLimit: time.Duration(m.GetStraysLimit()), Earlier: apipb.Each(m.GetEarlier(), number[grant.ClusterID]), DoubtedAbove: m.GetDoubtedAbove(),
+		Leaps: apipb.Each(m.GetLeaps(), leapFrom),
 	}
+}
+
+func leapTo(l ledger.Leap) *pb.Leap { return &pb.Leap{From: stampTo(l.From), ToEra: l.ToEra} }
+
+func leapFrom(m *pb.Leap) ledger.Leap {
+	return ledger.Leap{From: stampFrom(m.GetFrom()), ToEra: m.GetToEra()}
 }
 
 func poolTo(p ledger.Pool) *pb.Pool {

@@ -155,6 +155,7 @@ type Head struct {
 	Wall          int64                  `protobuf:"varint,24,opt,name=wall,proto3" json:"wall,omitempty"`
 	DoubtedFrom   int64                  `protobuf:"varint,25,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
 	ColdAt        int64                  `protobuf:"varint,26,opt,name=cold_at,json=coldAt,proto3" json:"cold_at,omitempty"`
+	Leaps         []*Leap                `protobuf:"bytes,27,rep,name=leaps,proto3" json:"leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +372,65 @@ func (x *Head) GetColdAt() int64 {
 	return 0
 }
 
+func (x *Head) GetLeaps() []*Leap {
+	if x != nil {
+		return x.Leaps
+	}
+	return nil
+}
+
+type Leap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *Stamp                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	ToEra         uint64                 `protobuf:"varint,2,opt,name=to_era,json=toEra,proto3" json:"to_era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leap) Reset() {
+	*x = Leap{}
+	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leap) ProtoMessage() {}
+
+func (x *Leap) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leap.ProtoReflect.Descriptor instead.
+func (*Leap) Descriptor() ([]byte, []int) {
+	return file_sublet_ledger_v1_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Leap) GetFrom() *Stamp {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Leap) GetToEra() uint64 {
+	if x != nil {
+		return x.ToEra
+	}
+	return 0
+}
+
 type Pool struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -390,7 +450,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[2]
+	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +462,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[2]
+	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +475,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_sublet_ledger_v1_snapshot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Pool) GetName() string {
@@ -505,7 +565,7 @@ type Broker struct {
 
 func (x *Broker) Reset() {
 	*x = Broker{}
-	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[3]
+	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +577,7 @@ func (x *Broker) String() string {
 func (*Broker) ProtoMessage() {}
 
 func (x *Broker) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[3]
+	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +590,7 @@ func (x *Broker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broker.ProtoReflect.Descriptor instead.
 func (*Broker) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_sublet_ledger_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Broker) GetAddress() *Address {
@@ -617,7 +677,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[4]
+	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +689,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[4]
+	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +702,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_sublet_ledger_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Node) GetName() string {
@@ -758,7 +818,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[5]
+	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +830,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[5]
+	mi := &file_sublet_ledger_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +843,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_sublet_ledger_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Record) GetId() string {
@@ -883,7 +943,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x03(\v2\x18.sublet.ledger.v1.RecordR\arecords\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x125\n" +
 	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\x12:\n" +
-	"\bregistry\x18\x1e \x03(\v2\x1e.sublet.authority.v1.StoredRowR\bregistry\"\x92\a\n" +
+	"\bregistry\x18\x1e \x03(\v2\x1e.sublet.authority.v1.StoredRowR\bregistry\"\xc0\a\n" +
 	"\x04Head\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12#\n" +
@@ -912,7 +972,11 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\bbegan_at\x18\x17 \x01(\x03R\abeganAt\x12\x12\n" +
 	"\x04wall\x18\x18 \x01(\x03R\x04wall\x12!\n" +
 	"\fdoubted_from\x18\x19 \x01(\x03R\vdoubtedFrom\x12\x17\n" +
-	"\acold_at\x18\x1a \x01(\x03R\x06coldAt\"\xa5\x02\n" +
+	"\acold_at\x18\x1a \x01(\x03R\x06coldAt\x12,\n" +
+	"\x05leaps\x18\x1b \x03(\v2\x16.sublet.ledger.v1.LeapR\x05leaps\"J\n" +
+	"\x04Leap\x12+\n" +
+	"\x04from\x18\x01 \x01(\v2\x17.sublet.ledger.v1.StampR\x04from\x12\x15\n" +
+	"\x06to_era\x18\x02 \x01(\x04R\x05toEra\"\xa5\x02\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1b\n" +
@@ -976,47 +1040,50 @@ func file_sublet_ledger_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_sublet_ledger_v1_snapshot_proto_rawDescData
 }
 
-var file_sublet_ledger_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_sublet_ledger_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_sublet_ledger_v1_snapshot_proto_goTypes = []any{
 	(*Chunk)(nil),        // 0: sublet.ledger.v1.Chunk
 	(*Head)(nil),         // 1: sublet.ledger.v1.Head
-	(*Pool)(nil),         // 2: sublet.ledger.v1.Pool
-	(*Broker)(nil),       // 3: sublet.ledger.v1.Broker
-	(*Node)(nil),         // 4: sublet.ledger.v1.Node
-	(*Record)(nil),       // 5: sublet.ledger.v1.Record
-	(*Clock)(nil),        // 6: sublet.ledger.v1.Clock
-	(*Closure)(nil),      // 7: sublet.ledger.v1.Closure
-	(*v1.StoredRow)(nil), // 8: sublet.authority.v1.StoredRow
-	(*Stamp)(nil),        // 9: sublet.ledger.v1.Stamp
-	(*Policy)(nil),       // 10: sublet.ledger.v1.Policy
-	(*Revoked)(nil),      // 11: sublet.ledger.v1.Revoked
-	(*Store)(nil),        // 12: sublet.ledger.v1.Store
-	(*Address)(nil),      // 13: sublet.ledger.v1.Address
-	(*Mail)(nil),         // 14: sublet.ledger.v1.Mail
-	(*End)(nil),          // 15: sublet.ledger.v1.End
+	(*Leap)(nil),         // 2: sublet.ledger.v1.Leap
+	(*Pool)(nil),         // 3: sublet.ledger.v1.Pool
+	(*Broker)(nil),       // 4: sublet.ledger.v1.Broker
+	(*Node)(nil),         // 5: sublet.ledger.v1.Node
+	(*Record)(nil),       // 6: sublet.ledger.v1.Record
+	(*Clock)(nil),        // 7: sublet.ledger.v1.Clock
+	(*Closure)(nil),      // 8: sublet.ledger.v1.Closure
+	(*v1.StoredRow)(nil), // 9: sublet.authority.v1.StoredRow
+	(*Stamp)(nil),        // 10: sublet.ledger.v1.Stamp
+	(*Policy)(nil),       // 11: sublet.ledger.v1.Policy
+	(*Revoked)(nil),      // 12: sublet.ledger.v1.Revoked
+	(*Store)(nil),        // 13: sublet.ledger.v1.Store
+	(*Address)(nil),      // 14: sublet.ledger.v1.Address
+	(*Mail)(nil),         // 15: sublet.ledger.v1.Mail
+	(*End)(nil),          // 16: sublet.ledger.v1.End
 }
 var file_sublet_ledger_v1_snapshot_proto_depIdxs = []int32{
-	6,  // 0: sublet.ledger.v1.Chunk.clock:type_name -> sublet.ledger.v1.Clock
+	7,  // 0: sublet.ledger.v1.Chunk.clock:type_name -> sublet.ledger.v1.Clock
 	1,  // 1: sublet.ledger.v1.Chunk.head:type_name -> sublet.ledger.v1.Head
-	4,  // 2: sublet.ledger.v1.Chunk.nodes:type_name -> sublet.ledger.v1.Node
-	5,  // 3: sublet.ledger.v1.Chunk.records:type_name -> sublet.ledger.v1.Record
-	7,  // 4: sublet.ledger.v1.Chunk.closures:type_name -> sublet.ledger.v1.Closure
-	8,  // 5: sublet.ledger.v1.Chunk.registry:type_name -> sublet.authority.v1.StoredRow
-	9,  // 6: sublet.ledger.v1.Head.now:type_name -> sublet.ledger.v1.Stamp
-	2,  // 7: sublet.ledger.v1.Head.pools:type_name -> sublet.ledger.v1.Pool
-	3,  // 8: sublet.ledger.v1.Head.brokers:type_name -> sublet.ledger.v1.Broker
-	10, // 9: sublet.ledger.v1.Head.policies:type_name -> sublet.ledger.v1.Policy
-	11, // 10: sublet.ledger.v1.Head.revoked:type_name -> sublet.ledger.v1.Revoked
-	12, // 11: sublet.ledger.v1.Head.stores:type_name -> sublet.ledger.v1.Store
-	9,  // 12: sublet.ledger.v1.Pool.last_beat:type_name -> sublet.ledger.v1.Stamp
-	13, // 13: sublet.ledger.v1.Broker.address:type_name -> sublet.ledger.v1.Address
-	14, // 14: sublet.ledger.v1.Broker.mail:type_name -> sublet.ledger.v1.Mail
-	15, // 15: sublet.ledger.v1.Record.end:type_name -> sublet.ledger.v1.End
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 2: sublet.ledger.v1.Chunk.nodes:type_name -> sublet.ledger.v1.Node
+	6,  // 3: sublet.ledger.v1.Chunk.records:type_name -> sublet.ledger.v1.Record
+	8,  // 4: sublet.ledger.v1.Chunk.closures:type_name -> sublet.ledger.v1.Closure
+	9,  // 5: sublet.ledger.v1.Chunk.registry:type_name -> sublet.authority.v1.StoredRow
+	10, // 6: sublet.ledger.v1.Head.now:type_name -> sublet.ledger.v1.Stamp
+	3,  // 7: sublet.ledger.v1.Head.pools:type_name -> sublet.ledger.v1.Pool
+	4,  // 8: sublet.ledger.v1.Head.brokers:type_name -> sublet.ledger.v1.Broker
+	11, // 9: sublet.ledger.v1.Head.policies:type_name -> sublet.ledger.v1.Policy
+	12, // 10: sublet.ledger.v1.Head.revoked:type_name -> sublet.ledger.v1.Revoked
+	13, // 11: sublet.ledger.v1.Head.stores:type_name -> sublet.ledger.v1.Store
+	2,  // 12: sublet.ledger.v1.Head.leaps:type_name -> sublet.ledger.v1.Leap
+	10, // 13: sublet.ledger.v1.Leap.from:type_name -> sublet.ledger.v1.Stamp
+	10, // 14: sublet.ledger.v1.Pool.last_beat:type_name -> sublet.ledger.v1.Stamp
+	14, // 15: sublet.ledger.v1.Broker.address:type_name -> sublet.ledger.v1.Address
+	15, // 16: sublet.ledger.v1.Broker.mail:type_name -> sublet.ledger.v1.Mail
+	16, // 17: sublet.ledger.v1.Record.end:type_name -> sublet.ledger.v1.End
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_snapshot_proto_init() }
@@ -1031,7 +1098,7 @@ func file_sublet_ledger_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_ledger_v1_snapshot_proto_rawDesc), len(file_sublet_ledger_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,7 +29,8 @@ func (l *Log) GoOnWithout(name string) error {
 	return nil
 }
 
-// Remove takes a member out of the cluster for good. Only the leader can. It does nothing the second time.
+// Remove takes a member out of the cluster for good. It does nothing the second time. Only the leader can,
+// and it leaves its own removal to the next.
 func (l *Log) Remove(ctx context.Context, name string) error {
 	own, err := l.beginChange(ctx)
 	if err != nil {
@@ -50,6 +51,9 @@ func (l *Log) Remove(ctx context.Context, name string) error {
 	lagging := slices.DeleteFunc(own.Voters(), func(p Peer) bool { return p.Name == name || p.Name == own.Name || answers[p.Name].Current(own) })
 	if seat.Voter && 2*len(lagging) >= staying {
 		return fmt.Errorf("%s is %w, and the ledger would stop without it", lagging[0].Name, ErrLagging)
+	}
+	if name == own.Name { // It would stop before the others heard of the commit, and one that restarted would wait for it.
+		return errors.Join(ErrNotLeader, l.StepDown(ctx))
 	}
 	return l.await(ctx, func(e *engine) raft.Future { return e.RemoveServer(raft.ServerID(name), 0, enqueueTimeout) })
 }

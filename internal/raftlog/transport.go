@@ -99,8 +99,10 @@ func (t *transport) allowed(command any) bool {
 	caughtUp := t.log.caughtUp()
 	switch c := command.(type) {
 	case *raft.RequestVoteRequest:
+		t.seatCandidate(&c.RPCHeader, Position{c.LastLogTerm, c.LastLogIndex})
 		return t.log.gate.mayVote(c.Term, Position{c.LastLogTerm, c.LastLogIndex})
 	case *raft.RequestPreVoteRequest:
+		t.seatCandidate(&c.RPCHeader, Position{c.LastLogTerm, c.LastLogIndex})
 		return t.log.gate.mayVote(c.Term, Position{c.LastLogTerm, c.LastLogIndex})
 	case *raft.TimeoutNowRequest:
 		return caughtUp && t.log.options.Readiness() != Loading
@@ -113,6 +115,15 @@ func (t *transport) allowed(command any) bool {
 		}
 	}
 	return true
+}
+
+// seatCandidate lets a candidate with a better log have a vote, though this member's log is from before that one joined. The
+// library would refuse it, and only a leader could bring the news. It looks the ID up and nothing more: the vote goes to Addr.
+func (t *transport) seatCandidate(candidate *raft.RPCHeader, last Position) {
+	own := t.log.Standing()
+	if voters := own.Voters(); len(voters) > 0 && !own.Votes(string(candidate.ID)) && last.compare(own.Last) > 0 {
+		candidate.ID = []byte(voters[0].Name)
+	}
 }
 
 // trimToSnapshot takes off an append whatever lies within the snapshot. That is committed, so it matches. The library

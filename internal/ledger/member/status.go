@@ -179,6 +179,8 @@ func (s Status) Problems() []string {
 	switch {
 	case !led:
 		return slices.Insert(problems, 0, "THE LEDGER HAS NO LEADER: no work can start, and grants are running out")
+	case s.absentNewcomer(leader) != nil:
+		return append(problems, "DO NOT RESTART ANOTHER MEMBER: "+s.absentNewcomer(leader).Error())
 	case len(leader.Voters()) == 1:
 		return problems
 	case len(leader.Voters()) == 2:
@@ -204,6 +206,17 @@ func (s Status) troubles(leader raftlog.Standing, leaving ...string) (all []stri
 		}
 	}
 	return all
+}
+
+// absentNewcomer returns an error if a member that has a seat but no vote is silent, and is not leaving. No quorum
+// needs it, but a starting member can't tell that.
+func (s Status) absentNewcomer(leader raftlog.Standing, leaving ...string) error {
+	for _, seat := range leader.Seats {
+		if name := seat.Peer.Name; !seat.Voter && !slices.Contains(leaving, name) && s.Answers(name) != nil {
+			return fmt.Errorf("a starting member waits for %s, whose `sublet ledger add` has not finished: start it, or remove it", name)
+		}
+	}
+	return nil
 }
 
 // InZone returns the names of the members that say they are in a zone.
@@ -259,6 +272,9 @@ func (s Status) OKToStop(names ...string) error {
 		return fmt.Errorf("the ledger needs %d of its %d members, and would stop with %s", leader.Quorum(), len(leader.Voters()), who)
 	case len(staying)-len(troubles) < leader.Quorum():
 		return fmt.Errorf("the ledger would stop with %s, because %s", who, strings.Join(troubles, ", and "))
+	}
+	if err := s.absentNewcomer(leader, names...); err != nil {
+		return fmt.Errorf("%s could not start again, because %w", who, err)
 	}
 	return nil
 }

@@ -45,3 +45,22 @@ func TestStatusNamesTheHungDiskOfALoneMember(t *testing.T) {
 		t.Errorf("got %q", problems)
 	}
 }
+
+func TestNoMemberIsOKToStopWhileANewcomerIsDead(t *testing.T) {
+	seats := []raftlog.Seat{{Peer: Peer{Name: "a"}, Voter: true}, {Peer: Peer{Name: "b"}, Voter: true}, {Peer: Peer{Name: "c"}, Voter: true}, {Peer: Peer{Name: "d"}}}
+	var status Status
+	for _, seat := range seats {
+		status = append(status, Report{Peer: seat.Peer, Standing: raftlog.Standing{
+			Name: seat.Peer.Name, Term: 1, Phase: raftlog.Following, Leader: "a", Last: raftlog.Position{Term: 1}, Seats: seats,
+		}})
+	}
+	status[0].Standing.Phase = raftlog.Leading
+	if err := status.OKToStop("b"); err != nil {
+		t.Errorf("while it answers: %v", err)
+	}
+	status[3] = Report{Peer: seats[3].Peer, Error: "connection refused"}
+	problems := status.Problems()
+	if err := status.OKToStop("b"); err == nil || !strings.Contains(problems[len(problems)-1], "DO NOT RESTART") {
+		t.Errorf("got %v, and the problems %q", err, problems)
+	}
+}

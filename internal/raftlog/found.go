@@ -87,17 +87,12 @@ func (d *disk) found(name string, members []Peer, genesis Genesis) error {
 }
 
 // Salvage feeds a Machine everything in a stopped member's folder, for when no quorum is left. That includes entries
-// that may never have been committed, and lacks any that this member missed.
+// that may never have been committed, and lacks any that this member missed. It leaves the folder as it is.
 func Salvage(dir string, machine Machine) error {
 	if _, err := os.Stat(filepath.Join(dir, logFile)); err != nil {
 		return fmt.Errorf("%s is not a member's data folder: %w", dir, err)
 	}
-	d, err := inspectDisk(dir, func(error) {}, func(d *disk) error {
-		if d.label.Format == boltFormat {
-			return d.prepare()
-		}
-		return d.openBolt(bbolt.Options{ReadOnly: true}) // Its disk may be full.
-	})
+	d, err := inspectDisk(dir, func(error) {}, func(d *disk) error { return d.openBolt(bbolt.Options{ReadOnly: true}) })
 	if err != nil {
 		return err
 	}
@@ -117,10 +112,14 @@ func (d *disk) replay(machine Machine) error {
 	if err := errors.Join(a.Restore(content), content.Close()); err != nil || d.logIsReplaced() {
 		return err
 	}
+	read := d.entries.Read
+	if d.label.Format == boltFormat {
+		read = d.readBoltEntry
+	}
 	for index := d.snapshot.Index + 1; index <= d.last.Index && a.broken == nil; index++ {
-		var e raft.Log
-		if err := d.GetLog(index, &e); err != nil {
-			return err
+		e, err := read(index)
+		if err != nil {
+			return damaged(d.dir, err)
 		}
 		if e.Type == raft.LogCommand {
 			a.Apply(&e)

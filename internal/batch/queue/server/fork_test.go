@@ -9,19 +9,23 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/batch/queue"
+	queueclient "sublet.example/sublet/internal/batch/queue/client"
+	"sublet.example/sublet/internal/lab/kit/netfault"
+	"sublet.example/sublet/internal/pki"
 )
 
-// wantOn makes one replica's folder the only copy, which must have just these tasks.
+// wantOn has one replica lead, which must have just these tasks.
 func (r *trio) wantOn(only int, want []queue.TaskID) {
 	r.awaitHealth()
-	for i := range r.all {
-		if r.all[i].stop(); i != only {
-			r.dirs[i] = r.t.TempDir()
-		}
+	others := []int{(only + 1) % 3, (only + 2) % 3}
+	for _, i := range others {
+		r.toBrokers[i].Set(netfault.Conditions{Deaf: true})
 	}
-	r.start(0, 1, 2)
+	r.leader(others...)
+	remote := queueclient.NewRemote([]string{r.peers[only].Address}, r.CA.Credentials(pki.Operator, "admin").ClientTLSFor(pki.Scheduler))
+	remote.Patience = time.Minute
 	var got []queue.TaskID
-	check(r.t, r.remote.List(r.t.Context(), nil, func(task queue.Task) { got = append(got, task.ID) }))
+	check(r.t, remote.List(r.t.Context(), nil, func(task queue.Task) { got = append(got, task.ID) }))
 	if slices.Sort(got); !slices.Equal(got, want) {
 		r.t.Errorf("the queue has the tasks %v, want %v", got, want)
 	}

@@ -66,6 +66,7 @@ type Container struct {
 	inodesAt  mono.Time    // When its files in /dev/shm were last counted.
 	inodesOf  grant.Bytes  // The kernel's memory then.
 	names     names
+	surveys   surveys
 	squeeze   squeezeCount
 	mostCache grant.Bytes // The most of its charge that any reading found not to be in use.
 	pause     pause
@@ -231,6 +232,6 @@ func (c *Container) Finish(end container.End) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closeMeterLocked()
-	c.state.Huge, c.state.Dirty, c.state.Paused = 0, 0, false
+	c.state.Huge, c.state.Dirty, c.state.Paused, c.state.Overhead = 0, 0, false, host.Overhead{}
 	c.state.Phase, c.state.Since, c.state.End, c.state.Memory = host.Gone, mono.Now(), end, 0
 }

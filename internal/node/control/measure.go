@@ -61,11 +61,13 @@ func (t *Table) Measure(now mono.Time, batch *cgroup.Usage, reread func() (cgrou
 		most := max(0, min(batch.Used, after.Used)-held)
 		t.unheld, t.unheldHuge = min(max(t.unheld, most-batch.Churn(&after)), most), batch.Huge-huge
 	}
+	t.surveyAll(now)
 	for i := range t.list { // The caller of Containers still holds it.
 		if c := t.byID[t.list[i].ID]; c != nil {
 			c.killIfSocketsEscape()
 			k := c.State()
 			t.list[i].Memory, t.list[i].Huge, t.list[i].Dirty, t.list[i].Inodes = k.Memory, k.Huge, k.Dirty, k.Inodes
+			t.list[i].Overhead = k.Overhead
 		}
 	}
 	clearly := func(memory grant.Bytes) grant.Bytes {

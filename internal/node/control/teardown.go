@@ -230,6 +230,9 @@ func (c *Container) execute(dying cgroup.Group) {
 	offload.Within(cgroup.MoveWithin, func() {
 		if c.overdue.Load() {
 			proc.SignalGroup(c.Group, unix.SIGKILL, 0) // A starved first process would be slow to pass its SIGKILL on.
+		} else { // Or they would run on at the victims' weight, and the first process would wait its turn among them.
+			init, _ := c.Init()
+			proc.SignalGroup(c.Group, unix.SIGSTOP, init)
 		}
 		c.keepPolicy()
 		c.Group.Drain(c.diesIn(dying), cgroup.MoveWithin)

@@ -38,7 +38,7 @@ func (p *plan) forBounds(all []reclaim.Demand) []reclaim.Demand {
 	if len(more) == len(all) || p.withinAt == 0 {
 		p.withinAt = p.now
 	}
-	if !p.Holding && p.now.Sub(p.withinAt) < EvictionInterval && p.atRisk < slightExcess*p.Budget && p.All.Longest <= p.MostForOne && !p.surges.wary(p.now) {
+	if !p.Holding && p.now.Sub(p.withinAt) < EvictionInterval && p.atRisk < slightExcess*p.Budget && p.BearsEach(p.All) && !p.surges.wary(p.now) {
 		return all // An exit or a collapse may well mend it.
 	}
 	return more

@@ -107,8 +107,11 @@ func (g *growth) clamp(containers []host.Container, l *host.Limits) {
 		if k.Phase >= host.Dying {
 			continue
 		}
-		own := g.asked[i]
-		own.High = lower(own.High, max(LeastHigh, k.Memory, min(k.Request.Memory, k.Memory+g.strides[i])))
+		own, least := g.asked[i], LeastHigh
+		if reclaim.PagesOf(k).MostlyOverhead() { // So much in page tables would be no trifle.
+			least = 1
+		}
+		own.High = lower(own.High, max(least, k.Memory, min(k.Request.Memory, k.Memory+g.strides[i])))
 		g.limits = append(g.limits, own)
 	}
 	l.Containers, l.High = g.limits, lower(l.High, LeastHigh)

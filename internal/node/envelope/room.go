@@ -18,6 +18,7 @@ type room struct {
 
 func (e *Envelope) setRoom(t reclaim.Tolerance) {
 	t.Budget, t.MostForOne, t.MostForAll = growUpTo*t.Budget, growUpTo*t.MostForOne, growUpTo*min(t.MostForAll, e.bearable())
+	t.MostForSpread *= growUpTo
 	t.Unrequested = max(0, t.Unrequested-e.Reserve/2)
 	e.room.Tolerance = t
 }

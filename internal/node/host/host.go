@@ -165,6 +165,7 @@ type Container struct {
 	Huge     grant.Bytes   // The part of Memory that is in huge pages.
 	Dirty    grant.Bytes   // The part that is file cache on its way to a disk. It is no reason to pause, and a kill does not free it.
 	Inodes   grant.Bytes   // The part that the kernel holds for small files in its /dev/shm. That is by far the slowest to free.
+	Overhead Overhead
 	// Preparing says that the kubelet and the runtime are still making it ready. Their work counts as the machine's own use, and soon ends.
 	Preparing bool
 	// Unwanted is the part of its CPU request that it has lately had no runnable threads for, where that is known.

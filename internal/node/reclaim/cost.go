@@ -12,8 +12,14 @@ const (
 	// Victims that free small pages at once contend for the kernel's locks. With contendedAt of them, a byte costs contendedPrice.
 	contendedPrice, contendedAt = 0.4 / float64(grant.GiB), 8
 	// A file in /dev/shm has about a KiB of the kernel's memory, and takes 5 µs to delete.
-	inodePrice = 5 / float64(grant.GiB)
+	// Open files, sockets, pipes and mappings cost from a quarter as much to nearly the same.
+	objectPrice = 5 / float64(grant.GiB)
+	// A page is unmapped once for each process that maps it. Those contend as victims do.
+	mappedPrice = 0.03 / float64(grant.GiB)
 )
+
+// What it costs to end a process, and each of its threads.
+const processPrice, threadPrice = 100e-6, 25e-6
 
 // contention returns how many times dearer small pages are, while so many victims free them on a machine of so many cores.
 func contention(victims, cores float64) float64 {
@@ -31,6 +37,7 @@ type Pages struct {
 	// Aside is the part of Small that its other processes hold, beside the largest. Each frees its own on another core.
 	Aside    grant.Bytes
 	Inodes   grant.Bytes
+	Overhead host.Overhead
 	Priority int32
 	Dying    bool
 }
@@ -42,7 +49,7 @@ const mostAside = 3
 func PagesOf(k *host.Container) Pages {
 	p := Pages{
 		Memory: k.Memory, Request: k.Request.Memory, Huge: min(k.Huge, k.Memory), Small: max(0, k.Memory-k.Huge-k.Dirty),
-		Inodes: k.Inodes, Priority: k.Priority, Dying: k.Phase >= host.Dying,
+		Inodes: k.Inodes, Overhead: k.Overhead, Priority: k.Priority, Dying: k.Phase >= host.Dying,
 	}
 	if k.LargestShare > 0 {
 		p.Aside = grant.Bytes((1 - min(max(k.LargestShare, 1.0/mostAside), 1)) * float64(p.Small))
@@ -66,16 +73,45 @@ func (p Pages) Filled(huge float64) Pages {
 
 // Cost returns the core-seconds that it takes to free the pages, with no other victim.
 func (p Pages) Cost() float64 {
-	return hugePrice*float64(p.Huge) + p.smallCost() + inodePrice*float64(p.Inodes)
+	return hugePrice*float64(p.Huge) + smallPrice*float64(p.Small) + objectPrice*float64(p.Inodes) + p.overheadCost()
+}
+
+func (p Pages) overheadCost() float64 {
+	return p.processesCost() + threadPrice*float64(p.Overhead.Threads) + objectPrice*float64(p.Overhead.Objects)
+}
+
+// MostlyOverhead reports whether that is what makes the pages slow to free.
+func (p Pages) MostlyOverhead() bool {
+	return p.overheadCost() > max(p.Cost()/2, KillLatency.Seconds())
+}
+
+// processesCost returns the part of the overhead that each process pays on a core of its own.
+func (p Pages) processesCost() float64 {
+	return mappedPrice*float64(p.Overhead.Mapped) + processPrice*float64(p.Overhead.Processes)
+}
+
+// spread returns how much of that is paid beside the largest process.
+func (p Pages) spread() float64 {
+	if p.Overhead.Spread <= 1 {
+		return 0
+	}
+	return p.processesCost() * (1 - 1/min(p.Overhead.Spread, contendedAt))
 }
 
 // Time returns the seconds that this takes.
-func (p Pages) Time() float64 { return p.Cost() - smallPrice*float64(p.Aside) }
+func (p Pages) Time() float64 { return p.Cost() - smallPrice*float64(p.Aside) - p.spread() }
 
-// AsSmall returns the amount of small pages that would cost as much to free.
-func (p Pages) AsSmall() grant.Bytes { return grant.Bytes(p.Cost() / smallPrice) }
+// AsSmall returns the amount of small pages that would cost as much to free. No node takes more of those than one process frees in
+// time, so overhead that several share out counts only up to what the roomiest nodes take.
+func (p Pages) AsSmall() grant.Bytes {
+	const roomiest = 0.8
+	return grant.Bytes(min(p.Cost(), max(p.Cost()-p.spread(), roomiest*LongestTeardown.Seconds())) / smallPrice)
+}
 
-func (p Pages) smallCost() float64 { return smallPrice * float64(p.Small) }
+// smallCost returns the part of the cost that rises with contention.
+func (p Pages) smallCost() float64 {
+	return smallPrice*float64(p.Small) + mappedPrice*float64(p.Overhead.Mapped)
+}
 
 // freedIn returns what a victim gives back in its first seconds.
 func (p Pages) freedIn(seconds float64) grant.Bytes {
@@ -89,7 +125,8 @@ func (p Pages) freedIn(seconds float64) grant.Bytes {
 type Batch struct {
 	Count   float64
 	Busy    float64 // The most cores that they take over one step.
-	Longest float64 // The cost of the dearest.
+	Longest float64 // The cost of the dearest, without the overhead that its processes share out.
+	Dearest float64 // The same with that.
 
 	alone   float64 // The sum of their costs,
 	small   float64 // the part of that for small pages,
@@ -99,9 +136,11 @@ type Batch struct {
 // With returns the batch with one more victim.
 func (b Batch) With(p Pages) Batch {
 	cost, small := p.Cost(), p.smallCost()
+	long, step := cost-p.spread(), host.Step.Seconds()
+	busy := max(min(1, cost/step), min(float64(p.Overhead.Processes), p.processesCost()/step))
 	return Batch{
-		Count: b.Count + 1, Busy: b.Busy + min(1, cost/host.Step.Seconds()), Longest: max(b.Longest, cost),
-		alone: b.alone + cost, small: b.small + small, overlap: b.overlap + small*cost,
+		Count: b.Count + 1, Busy: b.Busy + busy, Longest: max(b.Longest, long), Dearest: max(b.Dearest, cost),
+		alone: b.alone + cost, small: b.small + small, overlap: b.overlap + small*long,
 	}
 }
 
@@ -115,6 +154,11 @@ func (t *Tolerance) CostOf(b Batch) float64 {
 		contending = max(contending, 0.75*min(t.Cores, contendedAt))
 	}
 	return b.alone + b.small*(contention(contending, t.Cores)-1)
+}
+
+// BearsEach reports whether any one of a batch's victims could be killed, or exit, at any load.
+func (t *Tolerance) BearsEach(b Batch) bool {
+	return b.Longest <= t.MostForOne && b.Dearest <= max(t.MostForOne, t.MostForSpread)
 }
 
 // LongestOf returns about what the dearest victim of a batch costs, beside the others.

@@ -23,6 +23,8 @@ type Demand struct {
 	// Notice is how long a victim may run on after its SIGTERM.
 	Notice time.Duration
 	Why    func() container.End // It is asked only for a container that is then killed.
+
+	alone bool // Its victims would not fit the node even alone.
 }
 
 // Soon is the deadline of a demand that has none. It is met as soon as the services can bear that.
@@ -51,6 +53,14 @@ func (v Victim) Cost() float64 { return PagesOf(v.Container).Cost() }
 // End returns the readings that condemned the victim, and the reason why it was the one.
 func (v Victim) End() container.End {
 	end := v.For.Why()
+	if p := PagesOf(v.Container); p.MostlyOverhead() && end.Reason == container.ReclaimedMemory {
+		o := &p.Overhead
+		end.Detail = fmt.Sprintf("it was slow to free for its %d processes, %d threads, %v of mapped files and shared pages, and %v of open files and mappings; %s",
+			o.Processes, o.Threads, o.Mapped, o.Objects, end.Detail)
+		if v.For.alone { // Overhead comes too quickly for a pause, after which the planner would have said this.
+			end.Cause, end.SmallPages = container.CauseSlowToFree, p.AsSmall()
+		}
+	}
 	end.Detail = fmt.Sprintf("%s; it cost least, at priority %d with %.0f core-seconds done", end.Detail, v.Priority, v.CPU.Seconds())
 	return end
 }

@@ -52,7 +52,7 @@ func (r *Race) Fits(pages []Pages, t *Tolerance, idle grant.Bytes) bool {
 	for _, p := range pages {
 		all = all.With(p)
 	}
-	if all.Longest > t.MostForOne || t.CostOf(all) > t.MostForAll {
+	if !t.BearsEach(all) || t.CostOf(all) > t.MostForAll {
 		return false
 	}
 	return r.plan(pages, t.sudden(idle, pages), t.Budget).Lost <= t.Budget && r.emptying <= t.MostEmptying

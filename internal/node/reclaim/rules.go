@@ -173,9 +173,9 @@ func (n *Node) whyTooSlow() container.End {
 
 // Excesses appends the demands that bring batch back within the Tolerance, for services that leave so much idle.
 func (n *Node) Excesses(demands []Demand, idle grant.Bytes) []Demand {
-	if n.All.Longest > n.MostForOne {
-		tooSlow := requested.If(func(k *host.Container) bool { return PagesOf(k).Cost() > n.MostForOne })
-		demands = append(demands, Demand{Size: tooSlow, Within: Soon, Why: n.whyTooSlow})
+	if !n.BearsEach(n.All) {
+		tooSlow := requested.If(func(k *host.Container) bool { return !n.BearsEach(Batch{}.With(PagesOf(k))) })
+		demands = append(demands, Demand{Size: tooSlow, Within: Soon, Why: n.whyTooSlow, alone: true})
 	}
 	if d, exceeded := n.ForSurge(n.Budget, idle); exceeded {
 		demands = append(demands, d)

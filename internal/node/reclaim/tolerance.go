@@ -50,6 +50,8 @@ type Tolerance struct {
 	Budget float64
 	// MostForOne and MostForAll bound the cost of freeing one container, and of freeing all of them.
 	MostForOne, MostForAll float64
+	// MostForSpread bounds that of one container whose processes share out the cost, as MostForOne then bounds the largest share.
+	MostForSpread float64
 	// MostEmptying bounds the seconds that all take to die together.
 	MostEmptying float64
 	// Unrequested is the memory that no service can claim without a hook holding its start.
@@ -88,6 +90,7 @@ func ToleranceOf(s *host.Sample, worst Surge) Tolerance {
 	}
 	t.Budget = budget(unrequested)
 	emptying := budget(placementShare * unrequested)
+	t.MostForSpread = emptying
 	t.MostForOne, t.MostForAll = min(emptying, LongestTeardown.Seconds()), max(emptying, min(MostBatches*lasting, inTime))
 	return t
 }

@@ -36,6 +36,7 @@ import (
 //	sockets=N   connect to itself so many times, and send until each connection is full
 //	miss=N      look up so many files that are not there
 //	files=N     write so many files of a page each in /dev/shm
+//	mappings=N  make so many; likewise pipes=N, and unnamed=N for open files with no name
 //	garbage=SIZE keep about that much in small objects, and from now on replace them
 //	membind=NODE take memory only from that NUMA node
 //	fork        start a child that shares all of its memory, and sleeps
@@ -145,6 +146,8 @@ func take(verb, value string) error {
 		return miss(value)
 	case "files":
 		return smallFiles(value)
+	case "mappings", "pipes", "unnamed":
+		return makeObjects(verb, value)
 	case "garbage":
 		return garbage(value)
 	case "fork":

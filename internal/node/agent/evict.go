@@ -39,6 +39,14 @@ type doom struct {
 	why container.End
 }
 
+// doomOf reports whether a container has been given notice, by this agent or an earlier one.
+func (c *Core) doomOf(k *host.Container) (d doom, warned bool) {
+	if d, ours := c.doomed[k.ID]; ours || k.Phase != host.Warned {
+		return d, ours
+	}
+	return doom{k.Since.Add(k.Notice), cmp.Or(k.End, container.End{Reason: container.Stopped})}, true
+}
+
 // evict carries out the policy's evictions, then those that the protocol asks for.
 func (c *Core) evict(now mono.Time, containers []host.Container) {
 	for _, e := range c.decision.Evict {
@@ -81,11 +89,7 @@ func (c *Core) idle() grant.MilliCPU {
 // checkDue acts on the end of a container's notice, and on its deadline.
 func (c *Core) checkDue(now mono.Time, k *host.Container) {
 	if k.Phase == host.Warned {
-		d, ours := c.doomed[k.ID]
-		if !ours { // An earlier agent warned it.
-			d = doom{k.Since.Add(k.Notice), cmp.Or(k.End, container.End{Reason: container.Stopped})}
-		}
-		if now >= d.at {
+		if d, _ := c.doomOf(k); now >= d.at {
 			c.retire(now, k, d.why, 0)
 		}
 	} else if now.Sub(k.Started) >= k.Deadline {
@@ -232,7 +236,7 @@ func (c *Core) shed(now mono.Time, keep grant.Resources, why container.End, with
 func (c *Core) victims(now mono.Time, containers []host.Container, keep grant.Resources, within time.Duration) []int {
 	by := now.Add(max(0, within))
 	staying := func(k *host.Container) grant.Resources {
-		if d, ok := c.doomed[k.ID]; k.Phase >= host.Dying || ok && d.at <= by {
+		if d, ok := c.doomOf(k); k.Phase >= host.Dying || ok && d.at <= by {
 			return grant.Resources{}
 		}
 		return k.Request
@@ -252,7 +256,7 @@ func (c *Core) retire(now mono.Time, k *host.Container, why container.End, withi
 	}
 	why.Detail = container.Clip(why.Detail)
 	d := doom{now.Add(max(0, min(within, k.Notice))), why}
-	earlier, warned := c.doomed[k.ID]
+	earlier, warned := c.doomOf(k)
 	if warned {
 		d = doom{min(d.at, earlier.at), earlier.why}
 	}

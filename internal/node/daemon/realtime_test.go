@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
@@ -127,4 +128,15 @@ func TestRealTimeServicesGiveWayToVictimsInAHurry(t *testing.T) {
 		}
 	}
 	t.Error("the service kept its priority")
+}
+
+func TestRemovingANodeGivesAServiceItsPolicyAndItsGroupBack(t *testing.T) {
+	n := newRealTimeNode(t, 0.1, nil)
+	keeper := n.keeper(0)
+	n.signal(keeper, syscall.SIGSTOP) // Or it might do so itself, between the two kills.
+	n.killBoth()
+	sure(0, linux.Remove(n.Scope, n.RunDir, n.StateDir))
+	if policy := classOf(n.webPID).Policy; policy != unix.SCHED_NORMAL || !slices.Contains(sure(n.web.Group.Processes()), n.webPID) {
+		t.Errorf("it has policy %d, and its group holds %v", policy, sure(n.web.Group.Processes()))
+	}
 }

@@ -378,6 +378,7 @@ func Remove(scope Scope, runBase, stateDir string, more ...string) error {
 			return err
 		}
 	}
+	s.releaseRealTime() // An agent and a keeper that died together have not, and only the run folder says what to put back.
 	if err := s.remove(); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"sublet.example/sublet/internal/base/chore"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
 )
@@ -33,6 +34,9 @@ func (a *Agent) answerLog(ctx context.Context, s *session, q link.LogQuery) {
 		chunk, err := a.readLog(&s.logs, q)
 		if err != nil {
 			chunk = link.LogChunk{Error: err.Error()}
+		}
+		if len(chunk.Data) >= link.UsualLogChunk { // A short one is too little work to wait its turn.
+			chore.Yield()
 		}
 		chunk.Tag = q.Tag
 		s.conn.Send(wire.Message{LogChunk: &chunk})

@@ -131,6 +131,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		return fmt.Errorf("%w (`sublet doctor` checks this machine)", err)
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
+	defer h.PaceChores()()
 	images := confineDownloads(&cfg, h)
 	warnOfImageUsers(&cfg)
 

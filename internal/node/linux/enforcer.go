@@ -34,6 +34,8 @@ type enforcer struct {
 	wake     chan struct{}
 	repairs  atomic.Uint64
 
+	forChores atomic.Int64 // A grant.MilliCPU, as of the last step.
+
 	// These are as of the last sample.
 	droppable droppable
 	unheld    grant.Bytes // Charged to batch, and held by no container.

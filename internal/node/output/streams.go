@@ -16,6 +16,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/chore"
 	"sublet.example/sublet/internal/node/fifo"
 	"sublet.example/sublet/internal/node/scratch"
 )
@@ -23,7 +24,7 @@ import (
 // An agent copies each of a container's streams from its FIFO into its log.
 
 const (
-	// The agent copies output outside batch's throttle, so it takes no more than mostPerSecond of all containers together.
+	// The agent copies no more than mostPerSecond of all containers together, and less while the services need the CPU.
 	// One that writes faster waits, and loses nothing.
 	mostPerSecond = 512 * grant.MiB
 	copyAtOnce    = 4
@@ -101,6 +102,7 @@ func (s *Logs) copyAll() {
 		pause := calmPause
 		if moved >= busyAt {
 			pause = busyPause
+			chore.Yield()
 		}
 		time.Sleep(max(pause, time.Duration(int64(moved)*int64(time.Second)/rate)) - time.Since(began))
 	}

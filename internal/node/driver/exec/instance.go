@@ -162,15 +162,16 @@ func (i *instance) Tidy(end container.End) {
 }
 
 func (d *Driver) removeScratch(id container.ID) {
-	dir := d.cfg.scratch(id)
+	dir, began := d.cfg.scratch(id), time.Now()
+	leave := func() bool { return d.closing.Load() && time.Since(began) > closeWithin } // The next agent goes on with it.
 	if _, err := os.Lstat(filepath.Join(dir, scratch.UpperDir)); err == nil && d.cfg.Access.Images != nil {
 		if err := d.cfg.Access.Images.Release(context.Background(), id); err != nil {
 			// An empty folder stays, so that the next agent tries again.
-			d.complain(errors.Join(err, os.RemoveAll(dir), os.MkdirAll(filepath.Join(dir, scratch.UpperDir), 0o700)))
+			d.complain(errors.Join(err, scratch.Remove(dir, leave), os.MkdirAll(filepath.Join(dir, scratch.UpperDir), 0o700)))
 			return
 		}
 	}
-	d.complain(os.RemoveAll(dir))
+	d.complain(scratch.Remove(dir, leave))
 }
 
 func (i *instance) Forget() {

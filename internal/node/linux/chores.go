@@ -1,0 +1,28 @@
+//go:build linux
+
+package linux
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/chore"
+)
+
+// PaceChores holds this process's work for batch to the CPU that the services can spare. Stop it before Close, which would wait for that work.
+func (h *Host) PaceChores() (stop func()) {
+	return chore.Pace(func() float64 { return grant.MilliCPU(h.forChores.Load()).Cores() }, func() time.Duration {
+		var used unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // Every kernel has that clock.
+		return time.Duration(used.Nano())
+	})
+}
+
+// forChores returns the CPU that the agent may use while it works for batch. That work does not make way for a service's thread
+// as batch does, so it gets only half of what is idle, beyond the services' slack.
+func (c *crowding) forChores() grant.MilliCPU {
+	const fullAt = 0.85
+	return grant.MilliCPU(max(0, fullAt*c.capacity-c.rest) / 2 * float64(grant.Core))
+}

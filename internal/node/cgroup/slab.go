@@ -5,10 +5,12 @@ package cgroup
 import (
 	"errors"
 	"runtime"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/chore"
 )
 
 // DropNames drops the names and inodes that the kernel keeps for g, until they take at most so much or stop says so. Some of its
@@ -58,6 +60,23 @@ func (g Group) dropKernelCaches() {
 		return
 	}
 	if pids, err := readIDs(g.path(Memory, "cgroup.procs", "")); err == nil && len(pids) == 0 && len(g.Children()) == 0 {
-		g.DropNames(0, func() bool { return false })
+		g.dropNamesInPieces()
+	}
+}
+
+// dropNamesInPieces doubles a piece that dropped nothing, until the kernel has the time to say that nothing more can go.
+func (g Group) dropNamesInPieces() {
+	const shortest = time.Millisecond
+	for piece := shortest; ; chore.Yield() {
+		before, _ := g.names() // If it can't be read, nothing is dropped either.
+		began := time.Now()
+		over := func() bool { return time.Since(began) >= piece }
+		if g.DropNames(0, over); !over() {
+			return
+		}
+		piece *= 2
+		if left, _ := g.names(); left < before {
+			piece = shortest
+		}
 	}
 }

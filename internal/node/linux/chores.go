@@ -9,6 +9,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/chore"
+	"sublet.example/sublet/mono"
 )
 
 // PaceChores holds this process's work for batch to the CPU that the services can spare. Stop it before Close, which would wait for that work.
@@ -22,7 +23,10 @@ func (h *Host) PaceChores() (stop func()) {
 
 // forChores returns the CPU that the agent may use while it works for batch. That work does not make way for a service's thread
 // as batch does, so it gets only half of what is idle, beyond the services' slack.
-func (c *crowding) forChores() grant.MilliCPU {
-	const fullAt = 0.85
+func (c *crowding) forChores(now mono.Time) grant.MilliCPU {
+	const fullAt, busyAt = 0.75, 0.4 // On an emptier node, a service that is strained is so for another reason.
+	if now.Sub(c.strainedAt) < lately && c.rest >= busyAt*c.capacity {
+		return 0
+	}
 	return grant.MilliCPU(max(0, fullAt*c.capacity-c.rest) / 2 * float64(grant.Core))
 }

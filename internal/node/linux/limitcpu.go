@@ -34,7 +34,7 @@ const (
 func (e *enforcer) limitCPU(now mono.Time, limit grant.MilliCPU, owedSince mono.Time, lifted int, occupied bool) error {
 	c, capacity := &e.crowding, e.gauge.capacity.CPU
 	c.watch(&e.gauge.last, capacity.Cores(), e.throttle.limit, e.gauge.services.strained())
-	e.forChores.Store(int64(c.forChores()))
+	e.forChores.Store(int64(c.forChores(now)))
 	supply := c.supply(now, e.throttle.limit, e.throttle.priority)
 	supply.OwedSince = owedSince
 	need := e.table.TakeTurns(now, supply)

@@ -155,10 +155,10 @@ func (i *instance) Tidy(end container.End) {
 	}
 	d.logs.Retire(t.ID, owedFor)
 	t.AwaitCalm()
+	d.removeScratch(t.ID) // First, or the group's removal would drop these files' names in long calls, and they would be read back.
 	d.removals.enter()
 	d.complain(t.Group.Remove())
 	d.removals.leave()
-	d.removeScratch(t.ID)
 }
 
 func (d *Driver) removeScratch(id container.ID) {

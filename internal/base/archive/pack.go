@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/chore"
 )
 
 const (
@@ -106,6 +107,7 @@ func List(tree Tree, options Options) (*Listing, error) {
 		}
 		slices.SortFunc(infos, func(a, b fs.FileInfo) int { return cmp.Compare(a.Name(), b.Name()) })
 		for _, info := range infos {
+			chore.Yield()
 			if dirs[0] == "." && options.Match != nil && !options.Match(info.Name()) {
 				continue
 			}
@@ -230,6 +232,7 @@ func (l *Listing) Pack(to io.Writer) error {
 	buffered, buffer := bufio.NewWriterSize(to, bufferSize), make([]byte, bufferSize)
 	w := tar.NewWriter(buffered)
 	for _, h := range l.headers {
+		chore.Yield()
 		offset, err := offsetOf(h)
 		if err := cmp.Or(err, w.WriteHeader(h)); err != nil {
 			return err

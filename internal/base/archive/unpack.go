@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+
+	"sublet.example/sublet/internal/base/chore"
 )
 
 var (
@@ -60,6 +62,7 @@ func unpack(root *os.Root, from *bufio.Reader, owner Owner, skip func(name strin
 	defer u.leave()
 	r := tar.NewReader(unending{from})
 	for {
+		chore.Yield()
 		h, err := r.Next()
 		if errors.Is(err, io.EOF) {
 			return u.finishFolders()

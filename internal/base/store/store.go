@@ -30,6 +30,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/chore"
 	"sublet.example/sublet/internal/base/recent"
 	"sublet.example/sublet/internal/link"
 )
@@ -108,6 +109,7 @@ func ownDisk(r io.Reader) io.Reader {
 func (s *Store) paced(ctx context.Context, r io.Reader) io.Reader {
 	return readerFunc(func(b []byte) (int, error) {
 		n, err := r.Read(b[:min(len(b), maxChunk)])
+		chore.Yield()
 		return n, cmp.Or(s.pace.WaitN(ctx, n), err)
 	})
 }

@@ -16,7 +16,7 @@ import (
 // It is not parallel, since a process has only one pace.
 func TestEachKindOfWorkForBatchAsksWhatTheServicesCanSpare(t *testing.T) {
 	r := open(t, linuxtest.NewNode(t, 1))
-	kinds := []string{"copyAll", "scratch.Remove"}
+	kinds := []string{"copyAll", "keepArchive", "scratch.Remove"}
 	var asked sync.Map
 	defer chore.Pace(func() float64 {
 		for _, kind := range kinds {

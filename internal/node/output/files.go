@@ -20,6 +20,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/chore"
 	"sublet.example/sublet/internal/node/scratch"
 )
 
@@ -141,12 +142,20 @@ func copyFile(path, as string) error {
 	})
 }
 
+// yielding rests between writes, while the services need the CPU.
+type yielding struct{ to io.Writer }
+
+func (y yielding) Write(b []byte) (int, error) {
+	chore.Yield()
+	return y.to.Write(b)
+}
+
 func writeAs(as string, write func(io.Writer) error) error {
 	to, err := os.Create(as + ".new")
 	if err != nil {
 		return err
 	}
-	err = write(to)
+	err = write(yielding{to})
 	if err := cmp.Or(err, to.Close()); err != nil {
 		_ = os.Remove(to.Name()) // A full disk needs the room.
 		return err

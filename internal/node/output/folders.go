@@ -16,6 +16,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/archive"
+	"sublet.example/sublet/internal/base/chore"
 )
 
 // Probe returns the path by which an output is found in scratch space. For a folder or a glob, that is some name in its folder,
@@ -111,6 +112,7 @@ func (t subtree) follow(link string) (target string, err error) {
 }
 
 func at[T any](t subtree, name string, call func(string) (T, error)) (none T, _ error) {
+	chore.Yield()
 	path, err := t.left.locate(t.path(name))
 	if err != nil {
 		return none, err

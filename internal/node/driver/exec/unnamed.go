@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/chore"
 	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/internal/node/scratch"
 )
@@ -37,6 +38,7 @@ func unnamedSize(t *task, dir string) (size grant.Bytes) {
 			}
 		}
 		for s, err := range proc.HeldFiles(pid, true) {
+			chore.Yield()
 			if err == nil && s.Nlink == 0 && mounts[s.Mnt_id] && !seen[file{s.Mnt_id, s.Ino}] {
 				seen[file{s.Mnt_id, s.Ino}], size = true, size+grant.Bytes(s.Blocks*blockSize)
 			}

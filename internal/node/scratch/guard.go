@@ -127,10 +127,19 @@ func (g *Guard) count(u User) Room {
 	return held
 }
 
+// Written returns how much of a file's blocks count against the bound on scratch space. XFS sets up to twice a growing file's size
+// aside beyond its end, which is not its writer's doing, and takes that back later.
+func Written(size, blocks int64) grant.Bytes {
+	held := blocks * blockSize
+	within := min(size, held)
+	return grant.Bytes(max(within, held-2*within))
+}
+
 // measureTree returns the disk space and the files beneath dir, on top of what is unnamed. It stops with an error once
 // either is past its bound.
 func measureTree(dir string, unnamed, bound grant.Bytes) (held Room, err error) {
 	held.Bytes = unnamed
+	written := unnamed
 	seen := map[proc.Inode]bool{} // A file may have several names, or be moved ahead of the count.
 	err = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		chore.Yield()
@@ -149,10 +158,11 @@ func measureTree(dir string, unnamed, bound grant.Bytes) (held Room, err error) 
 			return fs.SkipDir
 		case !again:
 			seen[proc.InodeIn(stat)], held.Bytes = true, held.Bytes+grant.Bytes(stat.Blocks*blockSize)
+			written += Written(stat.Size, stat.Blocks)
 		}
 		held.Files++
 		switch {
-		case held.Bytes > bound:
+		case written > bound:
 			return fmt.Errorf("it wrote more than the %v of scratch space that the node allows", bound)
 		case held.Files > maxFiles:
 			return fmt.Errorf("it made more than %d files", maxFiles)

@@ -15,8 +15,6 @@ import (
 	"sublet.example/sublet/internal/node/scratch"
 )
 
-const blockSize = 512 // The unit of a file's count of blocks.
-
 // unnamedSize returns the scratch space in files that have no name, and that a container's processes hold open or mapped.
 // Whatever can't be read has just been closed.
 func unnamedSize(t *task, dir string) (size grant.Bytes) {
@@ -40,7 +38,7 @@ func unnamedSize(t *task, dir string) (size grant.Bytes) {
 		for s, err := range proc.HeldFiles(pid, true) {
 			chore.Yield()
 			if err == nil && s.Nlink == 0 && mounts[s.Mnt_id] && !seen[file{s.Mnt_id, s.Ino}] {
-				seen[file{s.Mnt_id, s.Ino}], size = true, size+grant.Bytes(s.Blocks*blockSize)
+				seen[file{s.Mnt_id, s.Ino}], size = true, size+scratch.Written(int64(s.Size), int64(s.Blocks))
 			}
 		}
 	}

@@ -121,7 +121,7 @@ func (c *Container) wantsSurveyLocked(now mono.Time) bool {
 
 // surveyAll starts the surveys that are due. It never waits for one.
 func (t *Table) surveyAll(now mono.Time) {
-	var share time.Duration
+	share := 0
 	for _, c := range t.containers {
 		c.mu.Lock()
 		if c.wantsSurveyLocked(now) {
@@ -145,7 +145,7 @@ func (t *Table) surveyAll(now mono.Time) {
 }
 
 // survey sets the container's overhead. The next rests for share times as long as this one takes.
-func (c *Container) survey(now mono.Time, share time.Duration) {
+func (c *Container) survey(now mono.Time, share int) {
 	c.mu.Lock()
 	c.readMemoryLocked(-1)
 	usage, kernel, cpu := c.usage, c.kernelLocked(), c.state.CPU
@@ -162,7 +162,7 @@ func (c *Container) survey(now mono.Time, share time.Duration) {
 	if c.readMemoryLocked(-1); c.usage.Anonymous > usage.Anonymous { // Or what it has taken meanwhile would seem to be mapped twice.
 		usage = c.usage
 	}
-	s.kernel, s.cpu, s.at, s.restUntil = kernel, cpu, now, now.Add(max(host.Step/2, share*found.took()))
+	s.kernel, s.cpu, s.at, s.restUntil = kernel, cpu, now, now.Add(max(host.Step/2, time.Duration(share)*found.took()))
 	s.most = max(s.most, kernel)
 	kernel = min(kernel, c.kernelLocked()) - c.state.Inodes
 	s.last = found.overhead(&usage, kernel, s.mappings)
@@ -177,7 +177,7 @@ func (c *Container) survey(now mono.Time, share time.Duration) {
 	}
 }
 
-func (c *Container) countMappings(pids []int, share time.Duration) {
+func (c *Container) countMappings(pids []int, share int) {
 	mappings := 0
 	for _, pid := range pids {
 		if c.State().Phase < host.Dying { // A reader holds a process's memory, and whoever lets go of that last must free it.
@@ -188,5 +188,5 @@ func (c *Container) countMappings(pids []int, share time.Duration) {
 	defer c.mu.Unlock()
 	s := &c.surveys
 	s.mappings, s.counting, s.cpu, s.at = mappings, false, 0, 0 // The next survey is due.
-	s.countRestsUntil = mono.Now().Add(share * (time.Duration(len(pids))*processTakes + time.Duration(mappings)*mappingTakes))
+	s.countRestsUntil = mono.Now().Add(time.Duration(share) * (time.Duration(len(pids))*processTakes + time.Duration(mappings)*mappingTakes))
 }

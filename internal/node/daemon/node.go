@@ -132,8 +132,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
 	defer h.PaceChores()()
-	images := confineDownloads(&cfg, h)
-	warnOfImageUsers(&cfg)
+	images := prepareImages(&cfg, h)
 
 	boot, part, err := identify(v.scope, s.StateDir, s.RunDir)
 	if err != nil {
@@ -166,8 +165,9 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	return nil
 }
 
-// confineDownloads returns the node's images, or nil if it runs none.
-func confineDownloads(cfg *linux.Config, h *linux.Host) *image.Store {
+// prepareImages returns the node's images, or nil if it runs none.
+func prepareImages(cfg *linux.Config, h *linux.Host) *image.Store {
+	warnOfImageUsers(cfg)
 	images, _ := cfg.Containers.Access.Images.(*image.Store)
 	if images != nil {
 		images.DownloadIn(cfg.Scope.Downloads(), h.Confine)

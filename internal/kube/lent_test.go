@@ -296,7 +296,11 @@ func (r *lentRig) reasonFirst() {
 		killed, {Reason: "StartError", Message: "runc: can't mount " + lentpod.LatchPath}, {Reason: "StartError", Message: "NRI: " + lentpod.KillMarker + "no admission"},
 		{Reason: "ContainerStatusUnknown"},
 	} {
-		if err := show("victim", kubeapi.Patch{"phase": "Failed"}, end); err == nil || !strings.Contains(err.Error(), "not yet said why") {
+		kubetest.Must(r.t, show("victim", kubeapi.Patch{"phase": "Failed"}, end))
+		if shown := r.Get("pod/victim", phase) + r.Get("pod/victim", ".status.containerStatuses"); shown != "Running" {
+			r.t.Errorf("the final end %+v should be held back, and the pod shows %s", end, shown)
+		}
+		if err := show("victim", kubeapi.Patch{}, end); err == nil || !strings.Contains(err.Error(), "not yet said why") {
 			r.t.Errorf("the end %+v should be held back, and got %v", end, err)
 		}
 	}

@@ -81,6 +81,7 @@ func (h hooks) serve(ctx context.Context) error {
 	o := h.options.Lent
 	mux := http.NewServeMux()
 	mux.Handle("POST /mutate", o.Webhook)
+	mux.Handle("POST /ends", webhook.Ends)
 	mux.Handle("/extender/", h.leaderOnly(http.StripPrefix("/extender", extender.Handler(h))))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	server := &http.Server{

@@ -33,6 +33,7 @@ type lentFacts struct {
 	gated         bool // By Sublet's gate.
 	held          bool // By another's, such as Kueue's.
 	unschedulable bool // No node passed Kubernetes' own filters.
+	exited        bool // See [kubeapi.Exited].
 	wishes        wishes
 }
 
@@ -100,6 +101,11 @@ func (c *core) seenLent(now mono.Time, id uid, f facts, news lentFacts) {
 	case p.stage == offered && !p.turn.chosen && news.unschedulable && !was.unschedulable:
 		c.unqueue(now, p)
 		l.parked = true
+	case news.exited && !p.stage.live():
+		if !p.stage.final() {
+			c.finish(now, p, fate{stage: ended, node: news.boundTo, end: container.End{Reason: container.Exited}})
+		}
+		p.release()
 	case news.boundTo != "":
 		l.reply(nil)
 	}

@@ -43,6 +43,7 @@ func (t *term) changedLent(pod *corev1.Pod) {
 		unschedulable: slices.ContainsFunc(pod.Status.Conditions, func(c corev1.PodCondition) bool {
 			return c.Type == corev1.PodScheduled && c.Reason == corev1.PodReasonUnschedulable
 		}),
+		exited: kubeapi.Has(pod, kubeapi.Exited),
 	}
 	news.Lent, _ = podspec.BuildLent(pod) // The extender gives the error to the scheduler, which shows it.
 	if news.boundTo == "" {
@@ -104,15 +105,21 @@ func (t *term) bindLent(ctx context.Context, o *object, next plan) error {
 	return t.wrote(o, t.api.Bind(ctx, o.Pod, next.realNode(), map[string]string{lentpod.ContainerAnnotation: string(next.container)}))
 }
 
-// report makes a lent pod show its end, one write at a time. The end is confirmed only once the watch has shown the deletion.
+// report makes a lent pod show its end, one write at a time. The end is confirmed only once the watch has shown it.
 func (t *term) report(ctx context.Context, o *object, next plan) error {
 	id, end, deleting := uid(o.UID), endOf(next.fate), o.DeletionTimestamp != nil
-	unanswered := next.stage == ended && (deleting && end.Reason == container.NodeLost || !deleting && next.end.Reason == container.Exited)
+	// Only the kubelet knows the result of a pod that has exited, however long it takes to say so.
+	awaited := !deleting && next.stage == ended && next.end.Reason == container.Exited && o.Spec.NodeName != "" && !kubeapi.Has(o.Pod, kubeapi.NoResult)
+	orphaned := deleting && next.stage == ended && end.Reason == container.NodeLost
 	switch {
-	case unanswered && next.finalFor < t.kubeletsWord:
+	case awaited && kubeapi.Has(o.Pod, kubeapi.Exited):
+		return nil
+	case (awaited || orphaned) && next.finalFor < t.kubeletsWord:
 		t.queue.AddAfter(id, t.kubeletsWord-next.finalFor)
 		return nil
-	case unanswered && deleting: // No kubelet will finish it, and a Job would wait for that. The grant's lease has run out, so it is dead.
+	case awaited: // The pod keeps the end from here on, so that later ends can be confirmed.
+		return t.patch(ctx, o, kubeapi.Setting(corev1.PodCondition{Type: kubeapi.Exited, Message: "its kubelet has yet to give the result"}), "status")
+	case orphaned: // No kubelet will finish it, and a Job would wait for that. The grant's lease has run out, so it is dead.
 		if err := t.api.DeletePod(ctx, o.Namespace, o.Name, o.UID, new(int64(0))); err != nil {
 			return err
 		}
@@ -137,7 +144,7 @@ func endOf(f fate) container.End {
 		return container.End{Reason: container.FailedToStart, Detail: f.end.Detail}
 	case f.end.Reason == container.Exited:
 		return container.End{Reason: container.NodeFault, Detail: fmt.Sprintf(
-			"node %s has stopped it, but its kubelet shows no result, as when sublet-nri was down at a container's start", f.node)}
+			"node %s has stopped it, but its kubelet has no result, as when the runtime was down at a container's exit", f.node)}
 	}
 	return f.end
 }

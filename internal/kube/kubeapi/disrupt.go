@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
+	"slices"
 
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/client-go/util/retry"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/kube/lentpod"
@@ -30,15 +33,26 @@ func ReasonOf(why container.Reason) string { return cmp.Or(reasons[why], "Killed
 func IsDisruption(why container.Reason) bool { return why.Disrupted() || why == container.Stopped }
 
 // Disrupt ends a lent pod as a preemption does: it says why in a condition and an event, and then deletes the pod, with the pod's own grace.
-// To write the phase would not do, since the kubelet writes Running over it. A pod that is gone is no error.
+// To write the phase would not do, since the kubelet writes Running over it. A pod that is gone or has finished is left as it is.
 func (c *Client) Disrupt(ctx context.Context, namespace, name string, uid types.UID, why container.End) error {
-	condition := corev1.PodCondition{
-		Type: corev1.DisruptionTarget, Status: corev1.ConditionTrue, Reason: ReasonOf(why.Reason), Message: why.Detail, LastTransitionTime: metav1.Now(),
-	}
+	return retry.RetryOnConflict(retry.DefaultRetry, func() error {
+		named, err := c.Pods(namespace).List(ctx, metav1.ListOptions{FieldSelector: "metadata.name=" + name}) // No caller may get pods.
+		if err != nil || len(named.Items) == 0 || named.Items[0].UID != uid || Finished(&named.Items[0]) {
+			return err
+		}
+		return c.disruptVersion(ctx, &named.Items[0], why)
+	})
+}
+
+// disruptVersion returns a conflict if anything else writes to the pod first, since that may be its result.
+func (c *Client) disruptVersion(ctx context.Context, pod *corev1.Pod, why container.End) error {
+	condition := corev1.PodCondition{Type: corev1.DisruptionTarget, Reason: ReasonOf(why.Reason), Message: why.Detail}
 	if !IsDisruption(why.Reason) {
 		condition.Type = Killed
 	}
-	pod, err := c.patchPod(ctx, namespace, name, uid, Patch{"status": Patch{"conditions": []corev1.PodCondition{condition}}}, "status")
+	patch := Setting(condition)
+	patch["metadata"] = Patch{"resourceVersion": pod.ResourceVersion}
+	pod, err := c.patchPod(ctx, pod.Namespace, pod.Name, pod.UID, patch, "status")
 	if pod == nil {
 		return err
 	}
@@ -46,11 +60,33 @@ func (c *Client) Disrupt(ctx context.Context, namespace, name string, uid types.
 	recording, cancel := context.WithTimeout(ctx, CallTimeout/4)
 	defer cancel()
 	_ = c.RecordEnd(recording, &pod.ObjectMeta, pod.Spec.NodeName, container.ID(pod.Annotations[lentpod.ContainerAnnotation]), why)
-	return c.DeletePod(ctx, namespace, name, uid, nil)
+	err = c.Pods(pod.Namespace).Delete(ctx, pod.Name, metav1.DeleteOptions{Preconditions: &metav1.Preconditions{UID: &pod.UID, ResourceVersion: &pod.ResourceVersion}})
+	if apierrors.IsNotFound(err) {
+		return nil
+	}
+	return err
 }
 
-// Killed is the condition of a lent pod that its node killed for passing a bound of its own.
-const Killed corev1.PodConditionType = "sublet.example/Killed"
+// Sublet's own conditions of a lent pod.
+const (
+	// Killed says that its node killed it for passing a bound of its own.
+	Killed corev1.PodConditionType = "sublet.example/Killed"
+	// Exited says that it has ended by itself, and that its kubelet is late with the result.
+	Exited corev1.PodConditionType = "sublet.example/Exited"
+	// NoResult says that its kubelet has sent a final status which is not the pod's own doing, and which was held back.
+	NoResult corev1.PodConditionType = "sublet.example/NoResult"
+)
+
+// Has reports whether a condition of a pod is true.
+func Has(pod *corev1.Pod, condition corev1.PodConditionType) bool {
+	return slices.ContainsFunc(pod.Status.Conditions, func(c corev1.PodCondition) bool { return c.Type == condition && c.Status == corev1.ConditionTrue })
+}
+
+// Setting returns the patch of a pod's status that makes a condition true from now.
+func Setting(condition corev1.PodCondition) Patch {
+	condition.Status, condition.LastTransitionTime = corev1.ConditionTrue, metav1.Now()
+	return Patch{"status": Patch{"conditions": []corev1.PodCondition{condition}}}
+}
 
 // Patch is a strategic merge patch, or a part of one.
 type Patch map[string]any
@@ -63,7 +99,11 @@ func (c *Client) PatchPod(ctx context.Context, namespace, name string, uid types
 
 // patchPod returns the pod only if it has changed it.
 func (c *Client) patchPod(ctx context.Context, namespace, name string, uid types.UID, patch Patch, subresource ...string) (*corev1.Pod, error) {
-	patch["metadata"] = Patch{"uid": uid}
+	metadata := Patch{"uid": uid}
+	if more, ok := patch["metadata"].(Patch); ok {
+		maps.Copy(metadata, more)
+	}
+	patch["metadata"] = metadata
 	text, err := json.Marshal(patch)
 	if err != nil {
 		return nil, err

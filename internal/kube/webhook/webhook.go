@@ -24,13 +24,27 @@ type Webhook struct {
 }
 
 func (h Webhook) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	mutation(h.admit).ServeHTTP(w, r)
+}
+
+func (h Webhook) admit(request *admissionv1.AdmissionRequest, pod *corev1.Pod) error {
+	if request.SubResource == "ephemeralcontainers" {
+		return latchEphemeral(pod)
+	}
+	return h.Lend(pod)
+}
+
+// mutation changes the pod of a review, or refuses it.
+type mutation func(*admissionv1.AdmissionRequest, *corev1.Pod) error
+
+func (change mutation) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var review admissionv1.AdmissionReview
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxReview)).Decode(&review); err != nil || review.Request == nil {
 		http.Error(w, fmt.Sprintf("the body is not an AdmissionReview with a request: %v", err), http.StatusBadRequest)
 		return
 	}
 	response := &admissionv1.AdmissionResponse{UID: review.Request.UID}
-	if patch, err := h.review(review.Request); err != nil {
+	if patch, err := change.review(review.Request); err != nil {
 		response.Result = &metav1.Status{Code: http.StatusForbidden, Reason: metav1.StatusReasonForbidden, Message: err.Error()}
 	} else {
 		response.Allowed, response.Patch, response.PatchType = true, patch, new(admissionv1.PatchTypeJSONPatch)
@@ -40,7 +54,7 @@ func (h Webhook) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // review returns a JSON patch. Both of its sides are encoded here, so it leaves alone the fields of a newer Kubernetes.
-func (h Webhook) review(request *admissionv1.AdmissionRequest) ([]byte, error) {
+func (change mutation) review(request *admissionv1.AdmissionRequest) ([]byte, error) {
 	var pod corev1.Pod
 	if err := json.Unmarshal(request.Object.Raw, &pod); err != nil {
 		return nil, err
@@ -49,11 +63,7 @@ func (h Webhook) review(request *admissionv1.AdmissionRequest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	change := h.Lend
-	if request.SubResource == "ephemeralcontainers" {
-		change = latchEphemeral
-	}
-	if err := change(&pod); err != nil {
+	if err := change(request, &pod); err != nil {
 		return nil, err
 	}
 	after, err := json.Marshal(&pod)

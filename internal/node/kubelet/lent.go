@@ -47,14 +47,16 @@ func (s *Source) PodGroup(uid string) (cgroup.Group, bool) {
 func (s *Source) noteRestartsLocked(p *corev1.Pod, summary pod) {
 	uid := uidOf(p)
 	delete(s.once, uid)
-	if summary.Lent && !summary.Left && p.Spec.RestartPolicy == corev1.RestartPolicyNever && len(p.Spec.Containers) > 1 {
-		for i := range p.Spec.Containers {
-			s.once[uid] = append(s.once[uid], p.Spec.Containers[i].Name)
+	if summary.Lent && !summary.Left && p.Spec.RestartPolicy == corev1.RestartPolicyNever && p.DeletionTimestamp == nil {
+		for _, c := range slices.Concat(p.Spec.InitContainers, p.Spec.Containers) {
+			if c.RestartPolicy == nil {
+				s.once[uid] = append(s.once[uid], c.Name)
+			}
 		}
 	}
 }
 
-// NeverRestarted names a lent pod's containers, if it has several and the kubelet starts each only once.
+// NeverRestarted names those of a lent pod's containers that the kubelet starts only once, until the pod is deleted or finished.
 func (s *Source) NeverRestarted(uid string) []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -17,14 +17,7 @@ spec:
     - name: lent # A pod that was labelled after it was made is a service.
       expression: oldObject.spec.schedulerName == 'lent.sublet.example'
     - {name: changed, expression: "variables.lent && request.operation == 'UPDATE'"}
-    - name: ends
-      expression: >-
-        (object.status.?containerStatuses.orValue([]) + object.status.?initContainerStatuses.orValue([]))
-        .filter(c, has(c.state.terminated)).map(c, c.state.terminated)
-    - name: killed # By its node, by the latch, or by a loss of power.
-      expression: >-
-        variables.ends.exists(e, e.?message.orValue('').startsWith('sublet-stopped: ') || e.?reason.orValue('').endsWith('Unknown') ||
-        e.?reason.orValue('') == 'StartError' && e.?message.orValue('').matches('sublet-stopped: |/proc/sublet-has-not-admitted-this-pod'))
+    - {name: killed, expression: {{ include "sublet.killed" . | quote }}}
   validations:
     # The kubelet may not show a kill until the adapter has said why and deleted the pod, unless it has a reason of its own. It tries
     # again by itself. The phase must be final too: Spark counts a dead container in a Running pod as its own failure, deleted or not.
@@ -64,4 +57,11 @@ spec: {policyName: {{ . }}, validationActions: [Deny]}
 {{- end }}
 {{- define "sublet.isCaller" -}}
 request.userInfo.username.matches('^system:serviceaccount:{{ .Release.Namespace }}:sublet-(adapter|agent|remove|scheduler)$')
+{{- end }}
+{{- /* A container was killed by its node, stopped by the latch, or lost with the runtime or the power. */}}
+{{- define "sublet.killed" -}}
+(object.status.?containerStatuses.orValue([]) + object.status.?initContainerStatuses.orValue([]))
+.filter(c, has(c.state.terminated)).map(c, c.state.terminated)
+.exists(e, e.?message.orValue('').startsWith('sublet-stopped: ') || e.?reason.orValue('').endsWith('Unknown') ||
+e.?reason.orValue('') == 'StartError' && e.?message.orValue('').matches('sublet-stopped: |/proc/sublet-has-not-admitted-this-pod'))
 {{- end }}

@@ -27,13 +27,14 @@ data:
   {{- end }}
 ---
 {{- define "sublet.hook" -}}
+{{- $path := index . 1 -}}
 clientConfig:
   caBundle: {{ last . }}
   {{- with first . }}
   {{- if .Values.adapterAddress }}
-  url: https://{{ .Values.adapterAddress }}/mutate
+  url: https://{{ .Values.adapterAddress }}{{ $path }}
   {{- else }}
-  service: {name: sublet-adapter, namespace: {{ quote .Release.Namespace }}, port: 7431, path: /mutate}
+  service: {name: sublet-adapter, namespace: {{ quote .Release.Namespace }}, port: 7431, path: {{ $path }}}
   {{- end }}
   {{- end }}
 admissionReviewVersions: [v1]
@@ -42,7 +43,7 @@ failurePolicy: Fail
 timeoutSeconds: 5
 reinvocationPolicy: IfNeeded
 {{- end }}
-{{- $hook := include "sublet.hook" (list . (get $tls "ca.crt")) }}
+{{- $hook := include "sublet.hook" (list . "/mutate" (get $tls "ca.crt")) }}
 # The API server itself picks the pods that asked, so a webhook that is down holds up no other.
 apiVersion: admissionregistration.k8s.io/v1
 kind: MutatingWebhookConfiguration
@@ -67,3 +68,21 @@ webhooks:
         expression: "!object.spec.schedulerName.matches('^sublet(-|$)')"
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [CREATE]}]
     {{- $hook | nindent 4 }}
+---
+# An uninstall deletes the webhooks above first, and needs this one while it deletes the pods.
+apiVersion: admissionregistration.k8s.io/v1
+kind: MutatingWebhookConfiguration
+metadata: {name: sublet-ends}
+webhooks:
+  - name: ends.sublet.example
+    objectSelector: {matchLabels: {sublet.example/lent: "true"}}
+    matchConditions:
+      - name: not-the-pods-own-result # A success after a notice, or a kill that has no reason yet.
+        expression: >-
+          object.status.phase in ['Failed', 'Succeeded'] && oldObject.status.phase != 'Succeeded' &&
+          oldObject.spec.schedulerName == 'lent.sublet.example' && (has(object.metadata.deletionTimestamp) ?
+          object.status.phase == 'Succeeded' &&
+          oldObject.status.?conditions.orValue([]).exists(c, c.type in ['DisruptionTarget', 'sublet.example/Killed'] && c.status == 'True') :
+          object.status.?reason.orValue('') == '' && {{ include "sublet.killed" . | replace "\n" " " }})
+    rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods/status], operations: [UPDATE]}]
+    {{- include "sublet.hook" (list . "/ends" (get $tls "ca.crt")) | nindent 4 }}

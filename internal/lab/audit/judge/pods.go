@@ -191,9 +191,6 @@ func noPodLost(f *facts, r *Result) {
 		}
 		r.Cases++
 		reason := strings.ReplaceAll(strings.TrimPrefix(s.ends[0].Reason, "REASON_"), "_", "")
-		if reason == "EXITED" { // It never did, so its kubelet could not start it.
-			reason = "NodeFault"
-		}
 		if !slices.ContainsFunc(p.events, func(event string) bool { return strings.EqualFold(event, reason) }) {
 			r.violate(s.ended, "%s ended as %s, and its events are only %v", name, s.ends[0].Reason, p.events)
 		}

@@ -84,7 +84,7 @@ func besidePod(more func(*tale)) func(*tale, bool) { return ofPod(func(p *podTal
 
 var podTales = map[string]func(*tale, bool){
 	"true-reasons/a pod's false code":               ofExit(0, 7),
-	"true-reasons/a pod's kill as an exit":          ofPod(func(p *podTale) { p.reason, p.code, p.event = "REASON_EXITED", -1, "NodeFault" }),
+	"true-reasons/a pod's kill as an exit":          ofPod(func(p *podTale) { p.reason, p.code, p.event = "REASON_EXITED", -1, "Exited" }),
 	"true-pod-ends/a false code":                    ofExit(-1, 0),
 	"true-pod-ends/no disruption":                   ofPod(func(p *podTale) { p.shown.Disrupted = "" }),
 	"true-pod-ends/no deletion":                     ofPod(func(p *podTale) { p.shown.Deleted = false }),

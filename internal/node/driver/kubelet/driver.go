@@ -31,7 +31,7 @@ import (
 type Kubernetes interface {
 	// PodGroup returns the kubelet's own cgroup for a pod, if it has one.
 	PodGroup(uid string) (cgroup.Group, bool)
-	// NeverRestarted names a pod's containers, if it has several and the kubelet starts each only once.
+	// NeverRestarted names those of a pod's containers that the kubelet starts only once, until the pod is deleted or finished.
 	NeverRestarted(uid string) []string
 	// GiveNotice has the kubelet end a pod in its own time, with its preStop hooks and its stop signals.
 	GiveNotice(ctx context.Context, namespace, name, uid string, why container.End) error

@@ -168,6 +168,9 @@ func (i *instance) Result() container.End {
 		killed = rundir.Mark{At: state.Since, End: state.End}
 	}
 	end := killed.End
+	if end.Reason == container.Exited {
+		end = i.releasedEnd()
+	}
 	sandbox, ran := i.sandbox()
 	if ran {
 		end.Usage = container.Usage{Started: wallTime(i.Started), Ended: wallTime(killed.At), CPU: state.CPU, Memory: container.ByteSeconds(i.byteSeconds)}
@@ -175,7 +178,7 @@ func (i *instance) Result() container.End {
 	}
 	end.ExitCode = rundir.KilledCode
 	if end.Reason == container.Exited {
-		end.ExitCode, end.Detail = lentpod.NoExitCode, "its kubelet is done with the pod, whose status has the exit codes"
+		end.ExitCode = lentpod.NoExitCode
 	}
 	if ran && end.Reason != container.Exited { // Otherwise the pod stays, and its logs too.
 		offload.Within(logsWithin, func() { i.logs.open(sandbox.LogDir) })

@@ -47,3 +47,27 @@ func TestAPodEndsIfAContainerThatIsNeverRestartedMissedThePlugin(t *testing.T) {
 		}
 	}
 }
+
+// deletedPod is a kubelet whose pod was deleted.
+type deletedPod struct{ idleKubelet }
+
+func (deletedPod) NeverRestarted(string) []string { return nil }
+
+func TestAPodThatNeverStartedHasNotExited(t *testing.T) {
+	for want, kubelet := range map[container.Reason]Kubernetes{container.NodeFault: twoContainers{}, container.Stopped: deletedPod{}} {
+		d, err := Open(Config{Layout: Layout{RunDir: t.TempDir()}, Kubernetes: kubelet, Gated: func() bool { return true }, Log: slog.Default()})
+		if err == nil {
+			_, err = d.Start("id", &container.Spec{PodUID: "a"})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		i := d.byID["id"]
+		noteKubelet(i.Folder, filepath.Join(t.TempDir(), "a cgroup that the kubelet has removed"))
+		i.look()
+		if end := i.Result(); end.Reason != want {
+			t.Errorf("it ended as %+v, want %v", end, want)
+		}
+		d.Close()
+	}
+}

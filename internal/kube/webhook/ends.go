@@ -1,0 +1,48 @@
+package webhook
+
+import (
+	"encoding/json"
+
+	admissionv1 "k8s.io/api/admission/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"sublet.example/sublet/internal/kube/kubeapi"
+)
+
+// cutShortCode is the exit code of a process that SIGTERM has ended.
+const cutShortCode = 143
+
+// Ends answers the API server's reviews of a final status that is not the pod's own result. The chart's conditions pick those.
+var Ends = mutation(func(request *admissionv1.AdmissionRequest, pod *corev1.Pod) error {
+	if pod.DeletionTimestamp != nil {
+		failCutShort(&pod.Status)
+		return nil
+	}
+	var old corev1.Pod
+	if err := json.Unmarshal(request.OldObject.Raw, &old); err != nil {
+		return err
+	}
+	holdBack(pod, &old)
+	return nil
+})
+
+// failCutShort fails a pod that exited with 0 once it was told to stop, since its work is not done.
+func failCutShort(status *corev1.PodStatus) {
+	status.Phase, status.Message = corev1.PodFailed, "it exited with 0 only after it was told to stop"
+	for _, c := range status.ContainerStatuses {
+		if end := c.State.Terminated; end != nil {
+			end.ExitCode, end.Reason = cutShortCode, "Error"
+		}
+	}
+}
+
+// holdBack keeps of a status only that it came. The kubelet sends it again for as long as the pod shows another.
+func holdBack(pod, old *corev1.Pod) {
+	if pod.Status = old.Status; !kubeapi.Has(pod, kubeapi.NoResult) {
+		pod.Status.Conditions = append(pod.Status.Conditions, corev1.PodCondition{
+			Type: kubeapi.NoResult, Status: corev1.ConditionTrue, LastTransitionTime: metav1.Now(),
+			Message: "its kubelet says that a container was killed, kept from starting, or lost",
+		})
+	}
+}

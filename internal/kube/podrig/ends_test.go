@@ -15,13 +15,13 @@ func TestEndsThatAreNotAPodsOwn(t *testing.T) {
 	const waits = "say up; until say finish; do sleep 1; done"
 	w.Apply(job("warned", "", "containers: ["+w.container("main", 16, "trap 'exit 0' TERM; "+waits, "")+"]"))
 	warned := w.hear("warned", "up", time.Time{}).pod
-	w.Operate("drain", Node, "--within=60s")
+	w.Operate("drain", Node, "--within=25s")
 	w.AwaitValue("pod/"+warned, ".metadata.name", "")
 	if w.Get("job/warned", ".status.succeeded") != "" {
 		t.Fatal("a pod that exited with 0 on its notice has completed its Job")
 	}
 	resumed := time.Now()
-	w.Operate("undrain", Node)
+	w.Operate("uncordon", Node)
 
 	// The Job's next pod and another exit while the runtime is down, which then has no code for them.
 	w.Apply("{apiVersion: v1, kind: Pod, metadata: {name: again}, spec: {restartPolicy: OnFailure, containers: [" + w.container("main", 16, waits, "") + "]}}")

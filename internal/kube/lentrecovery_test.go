@@ -90,3 +90,21 @@ func TestLentPodsThatWaitOutlastARestoreOfTheLedgerButNotOfEtcdToo(t *testing.T)
 	r.Restore(snapshot) // The machines fail the test if it is admitted again.
 	r.AwaitValue("pod/waiting", ".metadata.name", "")
 }
+
+func TestLentPodsDoNotWaitForAnotherJobOfTheirGroupThatIsComplete(t *testing.T) {
+	r, adapter := newLentPool(t, 2)
+	for _, name := range []string{"long", "short"} {
+		r.Apply(fmt.Sprintf(`{apiVersion: batch/v1, kind: Job, metadata: {name: %s}, spec: {template: {
+		  metadata: {%s}, spec: {restartPolicy: Never, terminationGracePeriodSeconds: 1, containers: [{name: main, image: work}]}}}}`, name, inGroup("both", 2)))
+	}
+	long, short := r.podsOf("long", 1)[0], r.podsOf("short", 1)[0]
+	r.awaitRunning(long)
+	r.awaitRunning(short)
+	r.AwaitValue("job/short", ".status.ready", "1")
+	r.kubelets.show(r.kubelets.last(short), corev1.PodSucceeded)
+	r.AwaitValue("job/short", ".status.succeeded", "1")
+	adapter.Kill() // Its successor never sees the two Jobs side by side.
+	r.Kubectl("delete", "pod", long)
+	r.awaitActive(r.startAdapter())
+	r.awaitRunning(r.podsOf("long", 1, long)[0])
+}

@@ -4,13 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/utils/lru"
 
 	"sublet.example/sublet/internal/batch/gang"
+	"sublet.example/sublet/internal/kube/lentpod"
 	"sublet.example/sublet/mono"
 )
 
-// groupState only moves forward, until no member has room any more.
+// groupState only moves forward, until no member has room any more or, once it has started, none is admitted.
 type groupState uint8
 
 const (
@@ -26,8 +28,10 @@ type group struct {
 	number   int // Rises with each new group.
 	size     int
 	priority int32
-	members  []*pod // Those that are not finished, oldest first.
+	members  []*pod // Those that are neither finished nor being deleted, oldest first.
 	state    groupState
+	since    mono.Time // When it last advanced.
+	wholeAt  mono.Time // Since when enough members have been admitted. Zero if too few are.
 	dirty    bool
 	hint     hint
 	until    mono.Time // The end of a rest.
@@ -60,9 +64,32 @@ func (s *groups) join(now mono.Time, p *pod) {
 		s.byKey[key] = &group{key: key, number: s.made, priority: l.Spec.Priority}
 	}
 	l.group = s.byKey[key]
+	s.dropPredecessors(p)
 	l.group.size, l.group.members = max(l.group.size, l.GroupSize), append(l.group.members, p)
 	l.group.grewAt = now
 	s.touch(l.group)
+}
+
+// dropPredecessors takes out the members whose Job was deleted, as a new pod's Job has its name. Their own deletion comes later.
+func (s *groups) dropPredecessors(p *pod) {
+	own := p.lent.controller
+	if own.job == "" || p.lent.boundTo != "" {
+		return
+	}
+	for _, m := range slices.Clone(p.lent.group.members) {
+		if other := m.lent.controller; m.bound && other.job == own.job && other.uid != own.uid {
+			s.leave(m)
+		}
+	}
+}
+
+// sayIfAwaitingPeers is for a pod whose node is about to be asked.
+func (p *pod) sayIfAwaitingPeers() {
+	spec := p.lent.Spec // An earlier request may still hold the old one.
+	if g := p.lent.group; g != nil && g.state != started {
+		spec.Labels = labels.Merge(spec.Labels, labels.Set{lentpod.AwaitsPeersLabel: "true"})
+	}
+	p.spec = &spec
 }
 
 func (s *groups) leave(p *pod) {
@@ -136,9 +163,16 @@ func (c *core) tendGroup(now mono.Time, g *group) {
 	n, quorum := g.census(), c.groups.quorum(now, g)
 	c.askJobs(now, g)
 	c.hintGroup(now, g, n.eligible, quorum)
+	if n.admitted < quorum {
+		g.wholeAt = 0
+	} else if g.wholeAt == 0 {
+		g.wholeAt = now
+	}
 	switch {
-	case n.bound > 0 || n.admitted >= quorum:
+	case n.bound > 0 || n.admitted >= quorum && g.filtered() >= quorum:
 		c.advance(now, g, started)
+	case g.state == started && n.admitted == 0:
+		c.rest(now, g, 0)
 	case n.placed >= quorum:
 		c.advance(now, g, released)
 	case g.state >= released && n.placed > 0:
@@ -153,11 +187,21 @@ func (c *core) tendGroup(now mono.Time, g *group) {
 	}
 }
 
+// filtered counts the admitted members whose nodes still suited them when the group became whole.
+func (g *group) filtered() (count int) {
+	for _, p := range g.members {
+		if p.stage == running && p.lent.filteredFor(g.wholeAt) {
+			count++
+		}
+	}
+	return count
+}
+
 func (c *core) advance(now mono.Time, g *group, to groupState) {
 	if g.state >= to {
 		return
 	}
-	g.state = to
+	g.state, g.since = to, now
 	for _, p := range g.members {
 		if p.stage == offered && p.turn.held && to >= released {
 			p.turn.held, p.turn.until = false, now.Add(offerLife)

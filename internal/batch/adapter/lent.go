@@ -47,8 +47,8 @@ type lentPod struct {
 	// missed is for a pod whose room had gone by the time that the scheduler came to it. See lending.ahead.
 	missed bool
 	// answer, which must not block, ends the scheduler's call for the binding.
-	answer func(error)
-	bindBy mono.Time // When the scheduler stops waiting for that.
+	answer   func(error)
+	calledAt mono.Time // When the newest such call came. Zero if none has.
 
 	askJob   bool      // See core.askJobs.
 	lingered bool      // See lentKind.mustStop.
@@ -89,7 +89,9 @@ func (c *core) seenLent(now mono.Time, id uid, f facts, news lentFacts) {
 	if p.lent == nil {
 		p.lent = &lentPod{lentFacts: news}
 		p.team = c.teamOf(news.namespace, news.Lent)
-		c.groups.join(now, p)
+		if !f.deleting {
+			c.groups.join(now, p)
+		}
 	}
 	l := p.lent
 	was := l.lentFacts
@@ -191,7 +193,7 @@ func (c lentKind) retry(now mono.Time, p *pod, why container.Refusal) {
 	switch {
 	case p.bound || !p.wanted:
 	case why == container.NotAllowed && c.rejectIfHopeless(now, p):
-	case retriedInPlace(why) && now < p.lent.bindBy:
+	case retriedInPlace(why) && p.lent.calling(now):
 		c.offer(now, p, c.lines.nodes[p.nodeIndex])
 		c.awaitAdmission(p)
 	default:
@@ -217,6 +219,8 @@ func (c lentKind) reviewed(p *pod) {
 	}
 	if p.stage.final() || !p.wanted {
 		l.reply(errNotWaiting)
+	}
+	if p.stage.final() || p.abandoned() {
 		c.groups.leave(p)
 	}
 }
@@ -249,7 +253,7 @@ func (c *core) planOf(now mono.Time, id uid) (plan, bool) {
 		}
 		next.finalFor = now.Sub(l.finalAt)
 	case f.stage == running: // It still has its gate only after a restore of etcd.
-		next.ungate, next.bind, next.inherited = true, l.group == nil || l.group.state == started, p.inherited()
+		next.ungate, next.bind, next.inherited = true, p.clearToBind(now), p.inherited()
 	case f.stage == offered && !p.turn.held:
 		next.ungate, next.nominate = true, !p.turn.chosen
 		if !p.turn.open {

@@ -32,8 +32,8 @@ func isGated(pod *corev1.Pod) bool {
 func (t *term) changedLent(pod *corev1.Pod) {
 	if kubeapi.Finished(pod) {
 		t.locked(func(now mono.Time) {
-			t.forget(now, uid(pod.UID))
 			t.noteFinished(pod)
+			t.forget(now, uid(pod.UID))
 		})
 		return
 	}
@@ -63,7 +63,7 @@ func (t *term) syncLent(ctx context.Context, o *object) error {
 	var due bool
 	t.locked(func(now mono.Time) { next, due = t.core.planOf(now, uid(o.UID)) })
 	if next.readJob {
-		t.readJob(ctx, o.Pod)
+		t.readJobs(ctx, o.Pod)
 	}
 	switch {
 	case !due:

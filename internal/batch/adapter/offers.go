@@ -21,20 +21,24 @@ const (
 	volumesWithin = 2 * time.Minute
 	// bindWithin is within the scheduler's httpTimeout.
 	bindWithin = 25 * time.Second
+	// filtersLast is how long the scheduler's word stands that a node suits a pod. Services' scheduler knows nothing of a pod until
+	// it is bound, so one that has waited longer, for its admission or its group, goes through the filters again.
+	filtersLast = 5 * time.Second
 )
 
 // These reach the pod's condition PodScheduled. They never vary, since each new text costs a write.
 var (
-	errNoRoom     = errors.New("no node that suits this pod has lent room for it yet, within its team's quota")
-	errNotSeen    = errors.New("the adapter has not caught up with this pod yet")
-	errOfferEnded = errors.New("the room that was kept for this pod has gone")
+	errNoRoom      = errors.New("no node that suits this pod has lent room for it yet, within its team's quota")
+	errNotSeen     = errors.New("the adapter has not caught up with this pod yet")
+	errOfferEnded  = errors.New("the room that was kept for this pod has gone")
+	errFilterAgain = errors.New("the pod has waited, so its node is checked again")
 )
 
 // offer keeps room for a lent pod, until the scheduler has applied Kubernetes' own filters.
 func (c *core) offer(now mono.Time, p *pod, node *session.Node) {
 	g := p.lent.group
 	p.stage, p.turn = offered, &turn{node: node, room: p.spec.Request, until: now.Add(offerLife), held: g != nil && g.state < released}
-	p.turn.open = c.mayPreferAnother(p, node)
+	p.turn.open = c.mayPreferAnother(p, node) || p.lent.wishes.contends()
 	c.offers[p.uid] = p
 	if p.lent.missed && !p.turn.held && c.ahead[node] == nil {
 		c.ahead[node] = p
@@ -131,17 +135,48 @@ func (c *core) bind(now mono.Time, id uid, node string, answer func(error)) {
 	case p.lent.boundTo == node:
 		answer(nil)
 	case p.stage.live() && p.realNode() == node:
-		p.lent.answer = answer
+		p.lent.answer, p.lent.calledAt = answer, now
+		c.groups.touchThatOf(p)
+		c.touch(id)
 	case p.stage == offered && p.turn.chosen && c.moveOffer(now, p, node):
-		p.lent.answer, p.lent.bindBy = answer, now.Add(bindWithin)
+		p.lent.answer, p.lent.calledAt = answer, now
 		c.awaitAdmission(p)
 	default:
 		answer(errOfferEnded)
 	}
 }
 
+// calling reports whether the scheduler may still wait for its call for the binding. After that it has forgotten where the pod was to go.
+func (l *lentPod) calling(now mono.Time) bool {
+	return l.calledAt != 0 && now < l.calledAt.Add(bindWithin)
+}
+
+// filteredFor reports whether the pod passed the filters after some moment, or just before it. If not, the scheduler is sent back to them.
+func (l *lentPod) filteredFor(moment mono.Time) bool {
+	fresh := l.calledAt != 0 && moment <= l.calledAt.Add(filtersLast)
+	if !fresh {
+		l.reply(errFilterAgain)
+	}
+	return fresh
+}
+
+// clearToBind reports whether an admitted pod may be bound now.
+func (p *pod) clearToBind(now mono.Time) bool {
+	l, readyAt := p.lent, p.startedAt
+	if g := l.group; g != nil {
+		if g.state != started {
+			return false
+		}
+		readyAt = max(readyAt, g.since)
+	}
+	if !l.calling(now) {
+		readyAt = now
+	}
+	return !p.deleting && l.filteredFor(readyAt)
+}
+
 func (c *core) awaitAdmission(p *pod) {
-	p.turn.chosen, p.turn.held, p.turn.binding, p.turn.until = true, false, true, p.lent.bindBy
+	p.turn.chosen, p.turn.held, p.turn.binding, p.turn.until = true, false, true, p.lent.calledAt.Add(bindWithin)
 	c.binding = append(c.binding, p)
 	c.account(p)
 }
@@ -160,6 +195,7 @@ func (c *core) admit(now mono.Time, l ledger) {
 		default:
 			node := p.turn.node
 			c.withdraw(now, p)
+			p.sayIfAwaitingPeers()
 			c.start(now, l, p, node)
 		}
 		return true

@@ -2,6 +2,8 @@ package adapter
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -51,17 +53,24 @@ type origin struct {
 	controller controller
 }
 
-// peers is the finished pods of an origin.
+// peers is what has finished beside an origin's pods, under any controller.
 type peers struct {
-	retired           int // Of a Job: see retiredOf.
-	succeeded, failed sets.Set[uid]
+	tally
+	jobs              sets.Set[types.UID] // Those of which a pod has finished.
+	succeeded, failed sets.Set[uid]       // The pods of other controllers.
+}
+
+// tally is what the Jobs of a group say of their pods.
+type tally struct {
+	retired int // See retiredOf.
+	wanted  int // How many they still run at once.
 }
 
 func (s *groups) peersOf(from origin) *peers {
 	if known, ok := s.finished.Get(from); ok {
 		return known.(*peers)
 	}
-	none := &peers{succeeded: sets.New[uid](), failed: sets.New[uid]()}
+	none := &peers{jobs: sets.New[types.UID](), succeeded: sets.New[uid](), failed: sets.New[uid]()}
 	s.finished.Add(from, none)
 	return none
 }
@@ -93,15 +102,17 @@ func (s *groups) quorum(now mono.Time, g *group) int {
 	if len(g.members) >= g.size {
 		return g.size
 	}
-	left := g.size
+	var jobs tally
+	finished := sets.New[uid]()
 	for _, p := range g.firstOfEachController() {
 		done := s.peersOf(origin{g.key, p.lent.controller})
-		left -= done.retired + len(done.succeeded)
+		jobs = tally{max(jobs.retired, done.retired), max(jobs.wanted, done.wanted)}
+		maps.Copy(finished, done.succeeded)
 		if now.Sub(g.grewAt) >= replaceWithin {
-			left -= len(done.failed)
+			maps.Copy(finished, done.failed)
 		}
 	}
-	return max(left, len(g.members), 1)
+	return max(g.size-jobs.retired-len(finished), min(g.size, jobs.wanted), len(g.members), 1)
 }
 
 // askJobs has the Jobs of a group read, if it is short of pods. It waits a moment first, since a new group is short too.
@@ -111,40 +122,116 @@ func (c *core) askJobs(now mono.Time, g *group) {
 	}
 	g.askJobsAt = now.Add(askJobEvery)
 	for _, p := range g.firstOfEachController() {
-		if p.lent.controller.job != "" {
+		if from := p.lent.controller; from.job != "" || len(c.groups.peersOf(origin{g.key, from}).jobs) > 0 {
 			p.lent.askJob = true
 			c.touch(p.uid)
 		}
 	}
 }
 
-// noteFinished takes a pod that has finished. One that was deleted first did not end by itself. The client's lock is held.
+// noteFinished takes a pod that has finished, before it is forgotten. One that was deleted first did not end by itself. The client's lock is held.
 func (t *term) noteFinished(pod *corev1.Pod) {
 	group, owner := pod.Labels[lentpod.GroupLabel], controllerOf(pod)
-	if group != "" && owner.uid != "" && owner.job == "" && pod.DeletionTimestamp == nil {
-		t.core.groups.peersOf(origin{groupKey(pod.Namespace, group), owner}).add(uid(pod.UID), pod.Status.Phase)
+	if group == "" || owner.uid == "" || pod.DeletionTimestamp != nil {
+		return
+	}
+	s, key, witnesses := &t.core.groups, groupKey(pod.Namespace, group), []controller{owner}
+	if p := t.core.pods[uid(pod.UID)]; p != nil && p.lent != nil && p.lent.group != nil { // Any other may be of an earlier run.
+		for _, member := range p.lent.group.firstOfEachController() {
+			witnesses = append(witnesses, member.lent.controller)
+		}
+	}
+	for _, witness := range witnesses {
+		switch done := s.peersOf(origin{key, witness}); {
+		case witness.uid == "": // Nothing tells one run of such pods from the next.
+		case owner.job != "":
+			done.jobs.Insert(owner.uid)
+		default:
+			done.add(uid(pod.UID), pod.Status.Phase)
+		}
 	}
 }
 
-func (t *term) readJob(ctx context.Context, pod *corev1.Pod) {
-	var job batchv1.Job
-	from := origin{groupKey(pod.Namespace, pod.Labels[lentpod.GroupLabel]), controllerOf(pod)}
-	if err := t.api.ReadJob(ctx, pod.Namespace, from.controller.job, &job); err != nil {
-		t.complain("read the Job of a group", err, "pod", pod.Name)
-	} else if job.UID == from.controller.uid {
-		t.locked(func(mono.Time) { t.core.groups.peersOf(from).retired = retiredOf(&job) })
+// readJobs brings the tally of a pod's origin up to date.
+func (t *term) readJobs(ctx context.Context, pod *corev1.Pod) {
+	group := pod.Labels[lentpod.GroupLabel]
+	from := origin{groupKey(pod.Namespace, group), controllerOf(pod)}
+	jobs, err := t.jobsAround(ctx, pod)
+	if err != nil {
+		t.complain("read the Jobs of a group", err, "pod", pod.Name)
+		return
 	}
+	t.locked(func(mono.Time) {
+		done := t.core.groups.peersOf(from)
+		done.tally = tallyOf(jobs, group, from.controller, done.jobs)
+	})
+}
+
+// jobsAround returns a pod's Job if that is the whole group, and otherwise all of the namespace's.
+func (t *term) jobsAround(ctx context.Context, pod *corev1.Pod) ([]batchv1.Job, error) {
+	if name := controllerOf(pod).job; name != "" {
+		var own batchv1.Job
+		size, _ := strconv.Atoi(pod.Labels[lentpod.GroupSizeLabel]) // It was checked as the pod joined.
+		if err := t.api.ReadJob(ctx, pod.Namespace, name, &own); err != nil || widthOf(&own) >= size {
+			return []batchv1.Job{own}, err
+		}
+	}
+	var all batchv1.JobList
+	err := t.api.ReadJob(ctx, pod.Namespace, "", &all)
+	return all.Items, err
+}
+
+// tallyOf sums the Jobs of a group, as one of its controllers sees them. Those known have run beside it. Any other that finished
+// before it was made is of an earlier run.
+func tallyOf(jobs []batchv1.Job, group string, own controller, known sets.Set[types.UID]) (sum tally) {
+	i := slices.IndexFunc(jobs, func(job batchv1.Job) bool { return job.UID == own.uid })
+	if i < 0 && own.job != "" { // Its pods are about to be deleted.
+		return sum
+	}
+	deleted := known.Clone()
+	for j := range jobs {
+		job := &jobs[j]
+		end := finishOf(job)
+		beside := end == nil || known.Has(job.UID) || i >= 0 && jobs[i].CreationTimestamp.Before(end)
+		if j == i || beside && job.Spec.Template.Labels[lentpod.GroupLabel] == group {
+			sum.retired += retiredOf(job)
+			sum.wanted += widthOf(job) - retiredOf(job)
+		}
+		deleted.Delete(job.UID)
+	}
+	if len(deleted) > 0 { // Nothing says how many pods those had, so only the others' wishes count.
+		sum.retired = lentpod.MaxGroupSize
+	}
+	return sum
+}
+
+// finishOf returns when a Job completed or failed, or nil.
+func finishOf(job *batchv1.Job) *metav1.Time {
+	for _, c := range job.Status.Conditions {
+		if (c.Type == batchv1.JobComplete || c.Type == batchv1.JobFailed) && c.Status == corev1.ConditionTrue {
+			return &c.LastTransitionTime
+		}
+	}
+	return nil
+}
+
+// widthOf returns how many pods a Job runs at once, at first.
+func widthOf(job *batchv1.Job) int {
+	width := ptr.Deref(job.Spec.Parallelism, 1)
+	return int(min(width, ptr.Deref(job.Spec.Completions, width)))
 }
 
 // retiredOf returns how many fewer pods a Job runs at once than it did at first, now that so little of it is left.
 func retiredOf(job *batchv1.Job) int {
-	width, succeeded := int(ptr.Deref(job.Spec.Parallelism, 1)), int(job.Status.Succeeded)
-	if job.Spec.Completions == nil { // It makes no more pods once one has succeeded.
+	width, succeeded := widthOf(job), int(job.Status.Succeeded)
+	switch {
+	case finishOf(job) != nil:
+		return width
+	case job.Spec.Completions == nil: // It makes no more pods once one has succeeded.
 		return min(succeeded, 1) * width
 	}
-	all := int(*job.Spec.Completions)
-	left := all - succeeded - countIndexes(ptr.Deref(job.Status.FailedIndexes, ""))
-	return max(0, min(width, all)-left)
+	left := int(*job.Spec.Completions) - succeeded - countIndexes(ptr.Deref(job.Status.FailedIndexes, ""))
+	return max(0, width-left)
 }
 
 // countIndexes takes a list such as 1,3-5, which the API server has checked.

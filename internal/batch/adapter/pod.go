@@ -88,7 +88,7 @@ type turn struct {
 	// Of an offer:
 	held    bool // The pod waits for the rest of its group, and until means nothing.
 	chosen  bool // The node has passed the scheduler's filters.
-	open    bool // The pod may prefer another node. See preferences.go.
+	open    bool // The pod has no nominee. See preferences.go.
 	binding bool // The scheduler has asked for the binding.
 
 	alternatives []string // The other nodes that the scheduler was given, if the offer is open.

@@ -4,10 +4,12 @@ import (
 	"slices"
 
 	corev1 "k8s.io/api/core/v1"
+	resourcehelper "k8s.io/component-helpers/resource"
 	scheduling "k8s.io/component-helpers/scheduling/corev1"
 	"k8s.io/klog/v2"
 
 	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/internal/kube/lentpod"
 	"sublet.example/sublet/mono"
 )
 
@@ -21,6 +23,18 @@ func hasPreferences(spec *corev1.PodSpec) bool {
 	return slices.ContainsFunc(spec.TopologySpreadConstraints, soft) || a != nil && (a.NodeAffinity != nil && len(a.NodeAffinity.PreferredDuringSchedulingIgnoredDuringExecution) > 0 ||
 		a.PodAffinity != nil && len(a.PodAffinity.PreferredDuringSchedulingIgnoredDuringExecution) > 0 ||
 		a.PodAntiAffinity != nil && len(a.PodAntiAffinity.PreferredDuringSchedulingIgnoredDuringExecution) > 0)
+}
+
+// contends reports whether other pods on a node can make it fail this pod's filters. Such a pod gets an open offer too: the scheduler counts
+// each nominee against the others, so that all may fail, and it tries none of them again when a nomination ends.
+func (w wishes) contends() bool {
+	spec := &w.pod.Spec
+	for name, amount := range resourcehelper.PodRequests(w.pod, resourcehelper.PodResourcesOptions{}) {
+		if name != lentpod.MilliCPU && name != lentpod.Memory && !amount.IsZero() {
+			return true
+		}
+	}
+	return w.claims || len(spec.TopologySpreadConstraints) > 0 || spec.Affinity != nil && spec.Affinity.PodAntiAffinity != nil
 }
 
 // mayPreferAnother reports whether a pod has preferences, or the node of its offer has a taint of PreferNoSchedule for it.

@@ -190,7 +190,7 @@ func (c *Client) DeleteMutatingWebhooks(ctx context.Context, name string) error 
 	return err
 }
 
-// ReadJob decodes a Job's JSON into the caller's type, so that an agent need not link that.
+// ReadJob decodes a Job's JSON into the caller's type, so that an agent need not link that. With no name, it decodes the list of all.
 func (c *Client) ReadJob(ctx context.Context, namespace, name string, into any) error {
 	text, err := c.core.Get().AbsPath("/apis/batch/v1/namespaces", namespace, "jobs", name).SetHeader("Accept", runtime.ContentTypeJSON).DoRaw(ctx)
 	if err != nil {

@@ -42,3 +42,6 @@ const ClaimWithin = 2 * time.Minute
 
 // LongestEvent is the most bytes in an event's message.
 const LongestEvent = 1024
+
+// AwaitsPeersLabel is on the spec of a pod that will be bound only once the rest of its group is admitted.
+const AwaitsPeersLabel = "awaits-peers"

@@ -8,7 +8,7 @@ rules:
   - {apiGroups: [""], resources: [pods/status], verbs: [patch]}
   - {apiGroups: [""], resources: [pods/binding, events], verbs: [create]}
   - {apiGroups: [""], resources: [nodes], verbs: [list, watch]}
-  - {apiGroups: [batch], resources: [jobs], verbs: [get]} # To learn that a group will have no more pods.
+  - {apiGroups: [batch], resources: [jobs], verbs: [get, list]} # To learn that a group will have no more pods.
 ---
 {{ include "sublet.leaseFor" (dict "root" . "account" "sublet-adapter" "name" (include "sublet.lease" .) "namespace" "kube-node-lease") }}
 ---

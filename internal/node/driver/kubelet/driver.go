@@ -20,6 +20,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/base/tick"
+	"sublet.example/sublet/internal/kube/lentpod"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/control"
 	"sublet.example/sublet/internal/node/host"
@@ -148,7 +149,9 @@ func (d *Driver) Start(id container.ID, spec *container.Spec) (control.Instance,
 	if err := d.write(&r); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(string(d.cfg.folder(id))))
 	}
-	return d.list(d.cfg.newPod(r)), nil
+	i := d.list(d.cfg.newPod(r))
+	_, i.awaitsPeers = spec.Labels[lentpod.AwaitsPeersLabel]
+	return i, nil
 }
 
 func (d *Driver) mayAdmit(id container.ID, uid string) error {

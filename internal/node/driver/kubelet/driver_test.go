@@ -43,3 +43,26 @@ func TestAnAdmissionNeedsThePluginAndEndsUnlessTheKubeletTakesItUp(t *testing.T)
 		t.Errorf("it ended as %+v", end)
 	}
 }
+
+func TestPodsThatWaitForTheirGroupDoNotKeepItsRestOut(t *testing.T) {
+	d, err := Open(Config{Layout: Layout{RunDir: t.TempDir()}, Kubernetes: idleKubelet{}, Gated: func() bool { return true }, Log: slog.Default()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.Close()
+	admit := func(uid string) error {
+		_, err := d.Start(container.ID(uid), &container.Spec{PodUID: uid, Labels: map[string]string{lentpod.AwaitsPeersLabel: "true"}})
+		return err
+	}
+	for _, uid := range "123456789" {
+		if err := admit(string(uid)); err != nil {
+			t.Fatalf("member %c: %v", uid, err)
+		}
+	}
+	for _, i := range d.byID {
+		noteKubelet(i.Folder, t.TempDir())
+	}
+	if err := admit("a"); !errors.Is(err, host.ErrOverloaded) {
+		t.Errorf("while the kubelet starts those, another got %v", err)
+	}
+}

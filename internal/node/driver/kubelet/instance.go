@@ -32,6 +32,8 @@ type instance struct {
 	gone   context.CancelFunc
 	tidied chan struct{}
 
+	awaitsPeers bool // See [lentpod.AwaitsPeersLabel]. An agent that adopts the pod does not know.
+
 	following   sync.WaitGroup
 	byteSeconds float64            // Only follow touches it, until that has returned.
 	keepOutput  func([]byte) error // From Result to Tidy. Nil if it has none to keep.
@@ -117,8 +119,12 @@ func (i *instance) follow() {
 	})
 }
 
-// starting reports whether the pod waits for its first container, and has not done so for long.
+// starting reports whether the pod waits for its first container, and has not done so for long. One that waits for its group costs
+// nothing until the kubelet has it, and must not keep the rest of that group out.
 func (i *instance) starting() bool {
+	if i.awaitsPeers && !i.takenUp() {
+		return false
+	}
 	return mono.Now().Sub(i.Started) < startingFor && !i.Folder.Has(sandboxFile)
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 
@@ -100,11 +101,32 @@ func TestLentPodsDoNotWaitForAnotherJobOfTheirGroupThatIsComplete(t *testing.T) 
 	long, short := r.podsOf("long", 1)[0], r.podsOf("short", 1)[0]
 	r.awaitRunning(long)
 	r.awaitRunning(short)
-	r.AwaitValue("job/short", ".status.ready", "1")
+	time.Sleep(time.Second) // A Job's times are whole seconds, and no real pod is so quick.
 	r.kubelets.show(r.kubelets.last(short), corev1.PodSucceeded)
 	r.AwaitValue("job/short", ".status.succeeded", "1")
 	adapter.Kill() // Its successor never sees the two Jobs side by side.
 	r.Kubectl("delete", "pod", long)
 	r.awaitActive(r.startAdapter())
 	r.awaitRunning(r.podsOf("long", 1, long)[0])
+}
+
+func TestLentPodsOfAnyControllerDoNotWaitForPeersThatWentBeforeATakeover(t *testing.T) {
+	r, adapter := newLentPool(t, 1)
+	r.Kubectl("create", "configmap", "workflow")
+	meta := inGroup("steps", 2) + fmt.Sprintf("ownerReferences: [{apiVersion: v1, kind: ConfigMap, name: workflow, controller: true, uid: %s}],",
+		r.Get("configmap/workflow", ".metadata.uid"))
+	r.Apply(lentPod("done", "10Mi", meta, "") + lentPod("killed", "10Mi", meta, ""))
+	r.awaitRunning("done")
+	r.awaitRunning("killed")
+	r.kubelets.show(r.kubelets.last("done"), corev1.PodSucceeded)
+	r.clear()
+	renewal := func() string {
+		return r.Kubectl("-n", "kube-node-lease", "get", "lease/sublet", "-o", "jsonpath={.spec.renewTime}")
+	}
+	before := renewal()
+	kubetest.Await(t, "a renewal of the Lease", func() bool { return renewal() != before })
+	adapter.Kill()
+	r.awaitActive(r.startAdapter())
+	r.Apply(lentPod("replacement", "10Mi", meta, ""))
+	r.awaitRunning("replacement")
 }

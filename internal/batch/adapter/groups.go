@@ -43,12 +43,13 @@ type groups struct {
 	byKey    map[string]*group
 	dirty    []*group
 	made     int
-	finished *lru.Cache // The *peers of each origin.
+	finished *lru.Cache           // The *peers of each origin.
+	toStore  map[origin]mono.Time // When each last had a pod. See storedpeers.go.
 	turn     gang.Turn[group]
 }
 
 func newGroups() groups {
-	return groups{byKey: map[string]*group{}, finished: lru.New(maxOrigins)}
+	return groups{byKey: map[string]*group{}, finished: lru.New(maxOrigins), toStore: map[origin]mono.Time{}}
 }
 
 func groupKey(namespace, name string) string { return namespace + "/" + name }

@@ -32,7 +32,7 @@ func isGated(pod *corev1.Pod) bool {
 func (t *term) changedLent(pod *corev1.Pod) {
 	if kubeapi.Finished(pod) {
 		t.locked(func(now mono.Time) {
-			t.noteFinished(pod)
+			t.noteFinished(now, pod)
 			t.forget(now, uid(pod.UID))
 		})
 		return

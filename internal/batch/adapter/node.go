@@ -211,6 +211,12 @@ func (n *virtualNode) renew(ctx context.Context, handled grant.Cursor) (grant.Cu
 	}
 	if lent := n.options.Lent; lent != nil {
 		metav1.SetMetaDataAnnotation(&lease.ObjectMeta, addressAnnotation, lent.Advertise.String())
+		n.locked(func(now mono.Time) {
+			if n.written == nil {
+				n.core.groups.recallPeers(now, lease.Annotations[peersAnnotation])
+			}
+			lease.Annotations[peersAnnotation] = n.core.groups.storedPeers(now)
+		})
 	}
 	lease.OwnerReferences = nil // The cursor must outlast the Node, or every waiting pod would be in doubt.
 	lease.Spec = coordinationv1.LeaseSpec{HolderIdentity: &n.name, LeaseDurationSeconds: new(int32(leaseSeconds)), RenewTime: new(metav1.NowMicro())}

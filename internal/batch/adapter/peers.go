@@ -57,7 +57,7 @@ type origin struct {
 type peers struct {
 	tally
 	jobs              sets.Set[types.UID] // Those of which a pod has finished.
-	succeeded, failed sets.Set[uid]       // The pods of other controllers.
+	succeeded, failed sets.Set[mark]      // The pods of other controllers.
 }
 
 // tally is what the Jobs of a group say of their pods.
@@ -70,7 +70,7 @@ func (s *groups) peersOf(from origin) *peers {
 	if known, ok := s.finished.Get(from); ok {
 		return known.(*peers)
 	}
-	none := &peers{jobs: sets.New[types.UID](), succeeded: sets.New[uid](), failed: sets.New[uid]()}
+	none := &peers{jobs: sets.New[types.UID](), succeeded: sets.New[mark](), failed: sets.New[mark]()}
 	s.finished.Add(from, none)
 	return none
 }
@@ -81,7 +81,7 @@ func (p *peers) add(id uid, phase corev1.PodPhase) {
 		all = p.succeeded
 	}
 	if len(all) < lentpod.MaxGroupSize {
-		all.Insert(id)
+		all.Insert(markOf(id))
 	}
 }
 
@@ -103,7 +103,7 @@ func (s *groups) quorum(now mono.Time, g *group) int {
 		return g.size
 	}
 	var jobs tally
-	finished := sets.New[uid]()
+	finished := sets.New[mark]()
 	for _, p := range g.firstOfEachController() {
 		done := s.peersOf(origin{g.key, p.lent.controller})
 		jobs = tally{max(jobs.retired, done.retired), max(jobs.wanted, done.wanted)}
@@ -130,7 +130,7 @@ func (c *core) askJobs(now mono.Time, g *group) {
 }
 
 // noteFinished takes a pod that has finished, before it is forgotten. One that was deleted first did not end by itself. The client's lock is held.
-func (t *term) noteFinished(pod *corev1.Pod) {
+func (t *term) noteFinished(now mono.Time, pod *corev1.Pod) {
 	group, owner := pod.Labels[lentpod.GroupLabel], controllerOf(pod)
 	if group == "" || owner.uid == "" || pod.DeletionTimestamp != nil {
 		return
@@ -148,6 +148,7 @@ func (t *term) noteFinished(pod *corev1.Pod) {
 			done.jobs.Insert(owner.uid)
 		default:
 			done.add(uid(pod.UID), pod.Status.Phase)
+			s.toStore[origin{key, witness}] = now
 		}
 	}
 }

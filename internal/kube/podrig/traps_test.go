@@ -24,7 +24,7 @@ func TestWhereALentPodMightDiffer(t *testing.T) {
 		{"a container sees its own limits, and the kubelet its use", seeOwnFigures},
 		{"fallocate does not get around a limit on ephemeral storage", passDiskLimit},
 		{"a pod is replaced if only its second container missed the plugin", missPluginHalfway},
-		{"a pod that exits with 0 on its notice has succeeded", exitOnNotice},
+		{"a pod that exits with 0 on its notice has not succeeded", exitOnNotice},
 	} {
 		t.Run(step.name, func(t *testing.T) { step.run(newWitness(r.In(t))) })
 	}
@@ -112,5 +112,5 @@ func missPluginHalfway(w *witness) {
 func exitOnNotice(w *witness) {
 	w.runOnce("quitter", "finalizers: [test/keep]", w.container("main", 32, "trap 'exit 0' TERM; say up; sleep 86400 & wait", ""))
 	w.Operate("drain", Node, "--within=45s")
-	w.AwaitValue("pod/quitter", phase+`} {.status.conditions[?(@.type=="DisruptionTarget")].reason`, "Succeeded Drained")
+	w.AwaitValue("pod/quitter", phase+`} {.status.conditions[?(@.type=="DisruptionTarget")].reason`, "Failed Drained")
 }

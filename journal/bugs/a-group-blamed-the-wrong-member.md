@@ -11,3 +11,12 @@
 **Cost.** A group's failure shows only once its other members have ended. A takeover forgets which retries to give back.
 
 **Tests.** `TestAMembersErrorIsExcusedByAKillThatIsHeardOfLater`, `TestAMembersOwnKillDoesNotExcuseItsErrors`, `TestOneKillExcusesOnlyAFewErrorsOfAMemberThatFailsAtOnce`, `TestAMemberThatGetsMoreMemoryExcusesItsPeers`, `TestAKillThatIsHeardOfLaterGivesAPeerItsRetryBack`.
+
+## Two bugs of the fix
+
+The independent test of the fixes found both, each in every run.
+
+| Bug | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| One kill failed a group, if the replacement could not join its peers and gave up before they noticed | Only another member's loss excused an error | A replacement's error beside running peers restarts the whole group. That forgets the kill, so it happens once | `TestAReplacementThatItsPeersDoNotTakeRestartsTheGroupOnce` |
+| A takeover cancelled a sound group | A standby kept counting an undecided member that had been cancelled | Whatever removes a task takes it off that count | `TestATakeoverSparesAGroupWhoseUndecidedMemberWasCancelled` |

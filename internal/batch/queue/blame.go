@@ -82,7 +82,7 @@ func (c *Core) endedByGroup(now mono.Time, t *task, r *container.Record) bool {
 	case g.undecided > 0:
 	case end.Reason == container.Stopped:
 		return true
-	case isError(end) && (g.lostAnother(now, t) || c.lacksKilledMember(t)):
+	case isError(end) && (g.lostAnother(now, t) || c.lacksKilledMember(t) || t.Container == r.ID && c.joinedLate(now, t)):
 		if g.lost[t] && t.Container == r.ID { // Replacing members one by one does not mend it.
 			c.stopGroup(g)
 		}
@@ -90,6 +90,16 @@ func (c *Core) endedByGroup(now mono.Time, t *task, r *container.Record) bool {
 		return true
 	}
 	return false
+}
+
+// joinedLate reports whether a member has lately been replaced beside peers that ran on, and that may take no newcomer.
+// One that keeps killing itself has had its excuses.
+func (c *Core) joinedLate(now mono.Time, t *task) (late bool) {
+	if g := t.job.group; !g.lost[t] || now.Sub(g.killedAt) >= mendWithin || t.signalled == maxSignalled {
+		return false
+	}
+	c.eachTaskOf(t.job, func(other *task) { late = late || other != t && other.phase == running })
+	return late
 }
 
 // lacksKilledMember reports whether another member was killed, and has not run since. Unlike killedAt, that outlasts a takeover.

@@ -92,3 +92,35 @@ func TestAKillThatIsHeardOfLaterGivesAPeerItsRetryBack(t *testing.T) {
 		t.Errorf("%+v", w.task(group+1))
 	}
 }
+
+func TestAReplacementThatItsPeersDoNotTakeRestartsTheGroupOnce(t *testing.T) {
+	w := newStoredWorld(t, 2)
+	group := w.array(2, together)
+	w.settle()
+	w.kill(group)
+	w.exit(1, group)
+	w.run(2 * mendWithin)
+	w.wantRunning(group, group+1)
+	w.exit(1, group)
+	w.run(2 * time.Second)
+	w.want(group, Failed, 2)
+}
+
+func TestATakeoverSparesAGroupWhoseUndecidedMemberWasCancelled(t *testing.T) {
+	w := newStoredWorld(t, 3)
+	group := w.array(3, together)
+	w.settle()
+	neighbour, lost := w.task(group+1).Container, w.task(group+2).Container
+	w.end(w.task(group).Container, container.Exited, 1)
+	w.runWithSilentNodes(time.Second)
+	w.end(neighbour, container.Stopped, 143)
+	w.runWithSilentNodes(time.Second)
+	w.cancel(w.now, group+1)
+	w.runWithSilentNodes(time.Second)
+	w.end(lost, container.NodeLost, 0)
+	w.run(10 * time.Second)
+	w.wantRunning(group, group+2)
+	w.failOver()
+	w.run(10 * time.Second)
+	w.wantRunning(group, group+2)
+}

@@ -192,6 +192,9 @@ func (c *Core) finish(now mono.Time, t *task, state State) {
 }
 
 func (c *Core) remove(t *task) {
+	if t.isUndecided() {
+		t.setUndecided(false)
+	}
 	c.setPhase(t, gone)
 	c.dropSpec(t)
 	if t.tries == nil || !t.started {

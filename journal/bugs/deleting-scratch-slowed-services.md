@@ -11,7 +11,7 @@ Threads at idle priority were not tried: a starved one can hold a lock of Go's r
 
 The first try still missed for 9 and 13 s. Removing each cgroup dropped its files' names in long calls, which took 0.7 cores for 4 s. Scratch space now goes first, and that drop is in pieces too.
 And with a fifth of a core for the agent, on an overloaded machine, the service got only one of its two cores for seconds. So the share is smaller, and falls to its least while a service waits for CPU.
-The service then missed its target in no reading.
+In the one run after that, on a less loaded machine, the service never missed its target.
 
 **Cost.** Beside that service the agent gets 0.08 cores, so the deletion takes minutes. Output and checkpoints are slower on a busy node, and a small idle one. A short disk recovers more slowly, and may cost all of the node's batch.
 Dropping a running container's cache, and removing an old log, do not rest.

@@ -22,7 +22,7 @@ Two simpler designs were dropped. To price all of the kernel's memory as page ta
 To price the size of the page tables would charge 4,000 small processes six times their cost, since theirs are nearly empty.
 
 **Cost.** Such tasks no longer run on a small node whose services have requested all of it. The two scripts that showed the bug therefore exit 2: their tasks are killed within 4 s, before the surge.
-Surveys take about a twentieth of a core at most, and more while a container swells. A survey lags, so a task that forked to 4,096 processes lasted 3 to 5 s.
+Surveys take about a twentieth of a core at most, and more while a container swells. A survey lags, so a task that forked to 4,096 processes lasted 3 to 6 s.
 Watches of epoll and inotify still count only as small pages.
 
 **Tests.** `TestAPageCountsOnceForEachProcessThatMapsIt`, `TestMappingsAndOpenFilesCount`, `TestOnlyWhatAKillMustUndoIsOverhead`, `TestALittleMemoryThatIsSlowToFreeGoesBeforeAnySurge`, `TestWorkersThatDieSideBySideStayWhereThereAreCoresForThat`.

@@ -58,6 +58,11 @@ func forked(a, b Standing) bool {
 	})
 }
 
+// doubtedBy reports whether a starting member must take it that the removals which s knows of may have been given up.
+func (s Standing) doubtedBy(own Standing, all []Standing) bool {
+	return !s.settled() && (forked(own, s) || slices.ContainsFunc(all, func(o Standing) bool { return o.settled() && forked(o, s) }))
+}
+
 // outvoted reports whether most of a cluster's members show that s has a history which was given up.
 func (s Standing) outvoted(all []Standing, members int) bool {
 	if s.History == nil {
@@ -105,8 +110,7 @@ func (g *gate) outvotedLocked(own Standing) (names []string, _ error) {
 
 // standingAtGate has the member's history. Where that parts from another's, it asks the Database what was committed.
 func (l *Log) standingAtGate() (Standing, error) {
-	own := l.Standing()
-	own.History = l.history()
+	own := l.standingWithHistory()
 	if l.options.Database == nil {
 		return own, nil
 	}

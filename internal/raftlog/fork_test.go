@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"sublet.example/sublet/internal/ledger/member/membertest"
 	"sublet.example/sublet/internal/pki"
@@ -112,6 +113,38 @@ func TestTwoHistoriesWaitForAPersonUnlessMostMembersAgree(t *testing.T) {
 			w.Check()
 		})
 	}
+}
+
+func TestARemovalThatWasGivenUpStopsNobody(t *testing.T) {
+	c, _ := run(t)
+	c.Settle()
+	c.Kill(c.Names...)
+	early := []func(){c.Copy("a"), c.Copy("b"), c.Copy("c")}
+	c.Start(c.Names...)
+	c.Settle()
+	must(t, c.Client(pki.Operator).Remove(c.Context(), "c"))
+	c.Await("b to know of it", func() bool { return len(c.Member("b").Standing().Removed) > 0 })
+	c.Kill(c.Names...)
+	late := c.Copy("b")
+	for _, putBack := range early {
+		putBack()
+	}
+	c.Start(c.Names...)
+	w := membertest.NewWriter(t, c.Client(pki.Broker))
+	checkOn(c, w, "a")
+	c.Kill("b")
+	late()
+	c.Moved = map[string]string{"a": "nowhere.test:1", "c": "nowhere.test:2"} // So b answers, but hears nobody.
+	c.Start("b")
+	c.Moved = nil
+	w.Client.Status(c.Context())
+	c.Cut("a", "c")
+	c.Await("c to miss its leader", func() bool { return c.Member("c").Standing().Silence > time.Second })
+	must(t, c.Member("c").Err())
+	c.Heal()
+	c.Kill("b")
+	c.Start("b")
+	checkOn(c, w, "c")
 }
 
 func TestATailThatWasNeverCommittedSetsNothingAside(t *testing.T) {

@@ -70,7 +70,7 @@ func (g *gate) othersLocked(own Standing) []Peer {
 	skip, named := map[string]bool{g.self: true}, slices.Clone(g.settings)
 	for _, s := range known {
 		for _, name := range s.Removed {
-			skip[name] = true
+			skip[name] = skip[name] || !s.doubtedBy(own, known)
 		}
 		for _, seat := range s.Seats {
 			named = append(named, seat.Peer)
@@ -171,9 +171,9 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 	if saysRemoved(own, g.answers) {
 		return 0, 0, ErrRemoved
 	}
-	outvoted, fork := g.outvotedLocked(own)
-	if errors.Is(fork, errForked) {
-		return 0, 0, fork
+	outvoted, err := g.outvotedLocked(own)
+	if err != nil {
+		return 0, 0, err
 	}
 	cluster, witness, term := own.Cluster, g.self, own.Term
 	var missing []string
@@ -207,7 +207,7 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 			"; if one is gone for good, see `sublet ledger remove --help`",
 		}
 	}
-	if err := errors.Join(fork, g.mayTrustVouchersLocked(), g.mayCopyLocked(own)); err != nil {
+	if err := errors.Join(g.mayTrustVouchersLocked(), g.mayCopyLocked(own)); err != nil {
 		return 0, 0, err
 	}
 	if cluster == 0 {
@@ -215,8 +215,9 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 	}
 	maps.DeleteFunc(g.answers, func(name string, a Standing) bool { return a.Cluster != cluster || slices.Contains(outvoted, name) })
 	g.term, g.index = term, own.Last.Index
-	for _, a := range g.answers {
-		g.index = max(g.index, a.Last.Index)
+	for name, a := range g.answers {
+		a.History = nil // They agree, and need not be compared again.
+		g.index, g.answers[name] = max(g.index, a.Last.Index), a
 	}
 	return cluster, term, nil
 }
@@ -267,7 +268,9 @@ func (g *gate) cold(applied uint64, seats func() []Seat) bool {
 
 func saysRemoved(own Standing, answers map[string]Standing) bool {
 	for _, a := range answers {
-		if (own.Cluster == 0 || a.Cluster == own.Cluster) && slices.Contains(a.Removed, own.Name) {
+		// A restore may have undone the removal. Only a starting member has the histories to tell.
+		believed := a.Started() || own.Phase == Starting && !forked(own, a)
+		if (own.Cluster == 0 || a.Cluster == own.Cluster) && slices.Contains(a.Removed, own.Name) && believed {
 			return true
 		}
 	}

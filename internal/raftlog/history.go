@@ -62,7 +62,7 @@ func (d *disk) setSnapshotLocked(end Position, listed []Reign) {
 		within = []Reign{{end, unknownReign}}
 	}
 	after := slices.DeleteFunc(slices.Clone(d.reigns), func(r Reign) bool { return r.Index <= end.Index || r.Term <= end.Term })
-	d.snapshot, d.reigns = end, append(within, after...)
+	d.snapshot, d.reigns = end, slices.Concat(within, after)
 }
 
 func (d *disk) history() *History {
@@ -82,6 +82,12 @@ func (l *Log) history() *History {
 		h.Origin = l.options.Database.Origin()
 	}
 	return h
+}
+
+func (l *Log) standingWithHistory() Standing {
+	own := l.Standing()
+	own.History = l.history()
+	return own
 }
 
 // saveCommitted notes in the label, once for each reign, that it is committed. The library forgets that at a restart.

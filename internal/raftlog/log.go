@@ -267,7 +267,7 @@ func (l *Log) passGate() error {
 
 // askForGate asks everyone once, and those who answer again for as long as the gate wants that.
 func (l *Log) askForGate() map[string]error {
-	peers, failures := l.gate.others(l.Standing()), map[string]error{}
+	peers, failures := l.gate.others(l.standingWithHistory()), map[string]error{}
 	for again := true; again && l.Err() == nil; {
 		skips := l.gate.skips()
 		if skips != "" {
@@ -275,7 +275,7 @@ func (l *Log) askForGate() map[string]error {
 		}
 		answers, errs := l.askWith(plain, greeting{Skips: skips}, peers, greetTimeout)
 		l.pacts.takeUpFences(answers)
-		again = l.gate.hear(answers) || l.gate.chooseSkipped(l.Standing())
+		again = l.gate.hear(answers) || l.gate.chooseSkipped(l.standingWithHistory())
 		peers = slices.DeleteFunc(peers, func(p Peer) bool { return errs[p.Name] != nil })
 		maps.Copy(failures, errs)
 	}

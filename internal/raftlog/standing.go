@@ -174,6 +174,9 @@ func (s Standing) Quorum() int { return len(s.Voters())/2 + 1 }
 // Spare returns how many voters a quorum can do without.
 func (s Standing) Spare() int { return len(s.Voters()) - s.Quorum() }
 
+// Started reports whether it has passed its gate, and still runs.
+func (s Standing) Started() bool { return s.Phase != Starting && s.Phase != Stopped }
+
 // settled reports whether its log has all that an earlier process of its own may have acknowledged.
 func (s Standing) settled() bool { return s.Phase == Following || s.Phase == Leading }
 

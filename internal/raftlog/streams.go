@@ -50,7 +50,7 @@ type reply struct {
 
 // admits reports whether a member may exchange Raft's messages with the named one. Both ends check it.
 func (s Standing) admits(name string, cluster grant.ClusterID) bool {
-	return s.Phase != Starting && s.Phase != Stopped && s.Cluster == cluster && !slices.Contains(s.Removed, name)
+	return s.Started() && s.Cluster == cluster && !slices.Contains(s.Removed, name)
 }
 
 func send(to io.Writer, message any, large bool) error {

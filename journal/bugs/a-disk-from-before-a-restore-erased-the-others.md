@@ -12,6 +12,8 @@ A scheduler's folder from when it was alone founded a second log, and then kept 
 The gate compares the lists. Logs that Raft could have made are left to it. Otherwise a disk that most members contradict is set aside, and with no majority the members wait.
 The queue's database is ahead of any snapshot, so it is asked whether it holds an entry that differs, and is set aside with the log. Two logs of one queue id count as two histories.
 
+A history that was given up may also have removed a member. My first fix still let such a disk stop that member, and make brokers forget it. So nobody who runs takes a removal from a member that is starting.
+
 **Not chosen.**
 - A new cluster id at a restore: a snapshot of a whole disk can't be seen, and the id would have to change under running members.
 - Terms from the clock: a clock can be put back too, and a state that was built from the dropped entries would stay.

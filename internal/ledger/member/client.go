@@ -52,10 +52,11 @@ type Client struct {
 	close     context.CancelFunc
 	watchers  sync.WaitGroup
 
-	mu      sync.Mutex
-	remotes []*remote
-	removed []string
-	route   *route
+	mu           sync.Mutex
+	remotes      []*remote
+	removed      []string
+	heardStarted bool // A member that has passed its gate has answered.
+	route        *route
 }
 
 // remote is one member, as a client sees it.
@@ -202,7 +203,11 @@ func (c *Client) hear(from *remote, s raftlog.Standing) {
 
 // learnLocked keeps up with changes of members, so that the client outlives all that its settings name.
 func (c *Client) learnLocked(s raftlog.Standing) {
-	if len(s.Removed) > len(c.removed) { // Within a cluster the list only grows.
+	// Within one history the list only grows. But a starting member's disk may be of another, in which other members were removed.
+	switch started := s.Started(); {
+	case started && !c.heardStarted:
+		c.removed, c.heardStarted = s.Removed, true
+	case started == c.heardStarted && len(s.Removed) > len(c.removed):
 		c.removed = s.Removed
 	}
 	for _, seat := range s.Seats {

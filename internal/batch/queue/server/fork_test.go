@@ -50,6 +50,7 @@ func TestAFolderFromBeforeARestoreIsCopiedAgain(t *testing.T) {
 			r.awaitHealth()
 			late := (standby + 1) % 3
 			old := r.dirs[late]
+			check(t, r.all[late].FlushDatabase())
 			for i := range r.all {
 				r.all[i].stop()
 				r.dirs[i] = t.TempDir()

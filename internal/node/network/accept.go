@@ -4,10 +4,12 @@ package network
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -117,10 +119,13 @@ func (r *relay) letIn(ctx context.Context, e *entrance, outer *net.TCPConn) {
 	if !s.far.Addr().IsGlobalUnicast() || s.far.Addr() == s.own.Addr() { // In the container it would mean something else.
 		s.far = netip.AddrPortFrom(e.knock.far.Addr(), s.far.Port())
 	}
-	own := &seat{callID{socket: s}, func() {}}
+	own := &seat{id: callID{socket: s}, evict: func() {}}
 	defer r.seats.leave(own)
-	r.pass(ctx, s, outer, func(ctx context.Context) (innerConn, error) {
-		if r.seats.take(own) != nil || !r.seats.keep(own) {
+	r.pass(ctx, own, outer, func(ctx context.Context) (innerConn, error) {
+		lookUntil(ctx, func(waited time.Duration) bool {
+			return !errors.Is(r.seats.take(own), errNotYet) || waited > 2*(forgetClosed+lastPackets)
+		})
+		if !r.seats.keep(own) {
 			return nil, errNoSeat
 		}
 		inner, err := r.dialContainer(ctx, s)

@@ -40,11 +40,15 @@ type flow struct {
 
 	greeted, synced bool   // The stack has sent its SYN, and then an acknowledgement.
 	ack             uint32 // The last of those.
-	wasReset        func() bool
+
+	wasReset func() bool   // It is asked while bytes are owed.
+	reset    bool          // The container has reset it.
+	still    time.Duration // How long the destination has since taken nothing, counted in looks.
 
 	opening        uint64 // What the kernel counts as acknowledged before the first byte.
 	taken, arrived uint64 // Bytes.
 	whole          bool   // The container will send no more than taken.
+	broken         bool   // No end followed those.
 	owing, closed  bool
 	look           *time.Timer
 	pause          time.Duration
@@ -70,7 +74,7 @@ func (s *flows) acknowledge(ip header.Network, segment header.TCP) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f := s.byID[socket{own: addrPort(ip.DestinationAddress(), segment.DestinationPort()), far: addrPort(ip.SourceAddress(), segment.SourcePort())}]
-	if f == nil || f.whole {
+	if f == nil || f.whole || segment.Flags().Contains(header.TCPFlagRst) {
 		return
 	}
 	f.greeted = f.greeted || segment.Flags().Contains(header.TCPFlagSyn)
@@ -85,13 +89,29 @@ func (s *flows) acknowledge(ip header.Network, segment header.TCP) {
 	s.settleLocked(f)
 }
 
-// take counts bytes that were read from a socket in the hub. While they are owed, wasReset is asked whether the container has reset that.
-func (f *flow) take(bytes int, wasReset func() bool) {
+// endsAfter reports whether the stack has acknowledged a FIN after so many bytes.
+func (f *flow) endsAfter(bytes int64) bool {
 	f.all.mu.Lock()
 	defer f.all.mu.Unlock()
-	if f.taken == 0 {
-		f.wasReset = wasReset
-	}
+	return f.taken > uint64(bytes)
+}
+
+func (f *flow) watch(wasReset func() bool) {
+	f.all.mu.Lock()
+	defer f.all.mu.Unlock()
+	f.wasReset = wasReset
+}
+
+func (f *flow) noteReset() {
+	f.all.mu.Lock()
+	defer f.all.mu.Unlock()
+	f.reset = true
+}
+
+// take counts bytes that were read from a socket in the hub.
+func (f *flow) take(bytes int) {
+	f.all.mu.Lock()
+	defer f.all.mu.Unlock()
 	f.taken += uint64(bytes)
 	f.all.oweLocked(f, !f.closed)
 }
@@ -111,7 +131,15 @@ func (s *flows) finish(f *flow, sent int64) {
 	s.settleLocked(f)
 }
 
-// remove is for a connection that one of its ends has reset. The container is told, as it would be without a gateway.
+// breakOff is finish for bytes that a reset must follow.
+func (s *flows) breakOff(f *flow, sent int64) {
+	s.mu.Lock()
+	f.broken, f.reset = true, true
+	s.mu.Unlock()
+	s.finish(f, sent)
+}
+
+// remove is for a connection on which nothing more can be delivered.
 func (s *flows) remove(f *flow) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -139,14 +167,16 @@ func (s *flows) settleLocked(f *flow) {
 			reset = info.State == unix.BPF_TCP_CLOSE
 			if arrived := info.Bytes_acked - f.opening; arrived > f.arrived {
 				s.tally += f.id.tally(arrived) - f.id.tally(f.arrived)
-				f.arrived, s.moved = arrived, true
+				f.arrived, f.still, s.moved = arrived, 0, true
 			}
 		}
 	}
 	switch owing := f.arrived < f.taken && !reset; {
 	case f.closed:
 	case f.whole && !owing:
-		_ = f.outer.SetLinger(-1) // From now on a close is no reset.
+		if !f.broken {
+			_ = f.outer.SetLinger(-1) // From now on a close is no reset.
+		}
 		s.removeLocked(f)
 	default:
 		s.oweLocked(f, owing)
@@ -161,18 +191,29 @@ func (s *flows) oweLocked(f *flow, owing bool) {
 		s.owing--
 	}
 	if f.owing = owing; owing && f.look == nil {
-		f.look = time.AfterFunc(f.pause, func() {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			f.look, f.pause = nil, min(2*f.pause, lastLook)
-			if f.wasReset != nil && f.wasReset() {
-				f.wasReset = nil
-				giveUpSoon(f.outer)
-			}
-			s.settleLocked(f)
-		})
+		f.look = time.AfterFunc(f.pause, f.lookAgain)
 	}
 	s.publishLocked()
+}
+
+func (f *flow) lookAgain() {
+	f.all.mu.Lock()
+	defer f.all.mu.Unlock()
+	if f.reset = f.reset || f.wasReset != nil && f.wasReset(); f.reset {
+		f.still += f.pause
+	}
+	f.look, f.pause = nil, min(2*f.pause, lastLook)
+	f.all.settleLocked(f)
+	if f.still > lastPatience || f.still > lastPackets && f.abandoned() {
+		_ = f.outer.SetWriteDeadline(time.Now())
+		f.all.removeLocked(f)
+	}
+}
+
+// abandoned reports whether the container must have meant its reset. A plain close sends one too, if anything is unread.
+func (f *flow) abandoned() bool {
+	info, err := egress.Info(f.outer)
+	return err == nil && info.Bytes_received == 0
 }
 
 func (s *flows) publishLocked() {

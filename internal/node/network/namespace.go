@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -52,6 +53,9 @@ const (
 	device        = "eth0"
 	// mtu is as large as it can be, since the gateway's cost is by the packet.
 	mtu = 65520
+	// forgetClosed is how long a container's kernel keeps a closed socket whose bytes and end have been acknowledged. Until then the gateway
+	// can't tell it from one that still reads.
+	forgetClosed = time.Second
 )
 
 // inNamespace calls f on a thread that enter has moved to another network namespace. The thread is moved back and
@@ -118,6 +122,7 @@ func furnish(tun int) error {
 		// The gateway takes a megabyte at a time, so a slow destination keeps a window shut for minutes. With more retries than
 		// tcp_retries2, a socket that is closed waits for as long as the gateway answers.
 		"ipv4/tcp_orphan_retries": "16",
+		"ipv4/tcp_fin_timeout":    fmt.Sprint(forgetClosed.Seconds()),
 	})
 	return err
 }

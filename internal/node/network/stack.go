@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/netip"
 
+	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
@@ -83,14 +84,11 @@ type stackConn struct {
 
 func (c stackConn) upload(f *flow, to *egress.Writer) (int64, error) {
 	defer context.AfterFunc(c.alive, c.keepAsking)()
-	aborted := waiter.NewFunctionEntry(waiter.EventErr, func(waiter.EventMask) {
-		if tcp.EndpointState(c.endpoint.State()) == tcp.StateError {
-			giveUpSoon(f.outer)
-		}
-	})
-	c.events.EventRegister(&aborted)
-	defer c.events.EventUnregister(&aborted)
-	return f.buffers.copy(to, c.conn)
+	sent, err := f.buffers.copy(to, c.conn)
+	if err == nil && c.wasReset() && !f.endsAfter(sent) { // See [checkEnd].
+		err = unix.ECONNRESET
+	}
+	return sent, err
 }
 
 func (c stackConn) download(f *flow) error {
@@ -105,6 +103,23 @@ func (c stackConn) download(f *flow) error {
 	return nil
 }
 
+func (c stackConn) state() tcp.EndpointState { return tcp.EndpointState(c.endpoint.State()) }
+func (c stackConn) wasReset() bool           { return c.state() == tcp.StateError }
+
+func (c stackConn) gone() bool {
+	now := c.state()
+	return now == tcp.StateError || now == tcp.StateClose || now == tcp.StateTimeWait
+}
+
+// delivered has no count of what is unacknowledged to go by. But a buffer of one byte has room only when it is empty.
+func (c stackConn) delivered(ended bool) bool {
+	if ended {
+		return c.state() == tcp.StateFinWait2
+	}
+	c.endpoint.SocketOptions().SetSendBufferSize(1, true)
+	return c.endpoint.Readiness(waiter.WritableEvents)&waiter.WritableEvents != 0
+}
+
 func (c stackConn) receiveBuffer() int { return window }
 
 // resize leaves the receive buffer alone. With one of 64 KiB, an upload kept waiting for the stack's window, and ran at 300 kB/s.
@@ -115,7 +130,7 @@ func (c stackConn) resize(bytes int) {
 func (c stackConn) abort() { c.endpoint.Abort() }
 func (c stackConn) close() { _ = c.conn.Close() }
 
-// keepAsking finds out that the container's end of a connection is gone, if its reset was lost. That is sent only once, and
+// keepAsking also makes up for a reset that was lost. That is sent only once, and
 // an exit may send more at once than the device holds.
 func (c stackConn) keepAsking() {
 	c.endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(lastPackets)))

@@ -8,8 +8,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -39,6 +39,14 @@ type innerConn interface {
 	upload(f *flow, to *egress.Writer) (int64, error)
 	// download passes on all that the container is sent, and its end.
 	download(f *flow) error
+	// delivered reports whether the container has acknowledged all of a download that has returned, with its end or without.
+	delivered(ended bool) bool
+	// wasReset reports whether the container has reset it. It may forget that once upload or download has failed of it.
+	wasReset() bool
+	// gone reports whether it is reset, or closed both ways. What it has received can still be read.
+	gone() bool
+	// keepAsking finds out when the container's kernel has forgotten its end.
+	keepAsking()
 	abort()
 	close()
 }
@@ -47,6 +55,8 @@ type innerConn interface {
 type seat struct {
 	id    callID
 	evict context.CancelFunc
+	// halfClosed says that the container has sent its end. Whether it has closed its socket too shows only after [forgetClosed].
+	halfClosed atomic.Bool
 }
 
 // seats are a container's connections. The zero value is ready for use.
@@ -60,6 +70,7 @@ type seats struct {
 var (
 	errRepeat = errors.New("the connection is already being made")
 	errNoSeat = errors.New("the container has too many connections")
+	errNotYet = errors.New("the container has too many connections, but may have closed some")
 )
 
 // take evicts the oldest connection that its destination has not answered, if there is no other room. Nothing tells the gateway
@@ -73,6 +84,11 @@ func (s *seats) take(wanted *seat) error {
 	case s.ids[wanted.id] && wanted.id.sequence != 0:
 		return errRepeat
 	case full && len(s.dialing) == 0:
+		for other := range s.taken {
+			if other.halfClosed.Load() {
+				return errNotYet
+			}
+		}
 		return errNoSeat
 	case full:
 		s.dialing[0].evict()
@@ -112,7 +128,7 @@ func (s *seats) answeredLocked(answered *seat) {
 func (r *relay) connect(id callID, c call) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	own := &seat{id, cancel}
+	own := &seat{id: id, evict: cancel}
 	if err := r.seats.take(own); err != nil {
 		c.decline(errors.Is(err, errNoSeat))
 		return
@@ -123,7 +139,7 @@ func (r *relay) connect(id callID, c call) {
 		c.decline(ctx.Err() == nil)
 		return
 	}
-	answered := r.pass(ctx, id.socket, conn.(*net.TCPConn), func(ctx context.Context) (innerConn, error) {
+	answered := r.pass(ctx, own, conn.(*net.TCPConn), func(ctx context.Context) (innerConn, error) {
 		if !r.seats.keep(own) {
 			return nil, errNoSeat
 		}
@@ -133,51 +149,6 @@ func (r *relay) connect(id callID, c call) {
 		c.decline(ctx.Err() == nil)
 	}
 }
-
-// pass joins a connection of the node's to one with the container until both have ended, and reports whether the second could be made.
-// A failure on either side resets the other, so that what was cut short never looks whole.
-func (r *relay) pass(ctx context.Context, s socket, outer *net.TCPConn, join func(context.Context) (innerConn, error)) (joined bool) {
-	defer outer.Close()
-	_ = outer.SetLinger(0) // So a close resets it, also if this process dies.
-	holdLittle(outer, window)
-	flow := r.flows.add(s, outer)
-	defer r.flows.remove(flow)
-	inner, err := join(ctx)
-	if err != nil {
-		return false
-	}
-	defer inner.close()
-	flow.buffers = newBuffers(&r.allowance, kernelEnd{outer}, inner)
-	defer flow.buffers.release()
-	open, closed := context.WithCancel(context.Background())
-	defer closed()
-	reset := sync.OnceFunc(func() {
-		closed()
-		inner.abort()
-		_ = outer.Close()
-		r.flows.remove(flow)
-	})
-	defer context.AfterFunc(ctx, reset)()
-	var sending sync.WaitGroup
-	sending.Go(func() {
-		sent, err := inner.upload(flow, pacer.Pace(open, outer))
-		if err != nil {
-			reset()
-			return
-		}
-		_ = outer.CloseWrite()
-		r.flows.finish(flow, sent)
-		<-flow.over // Once it is closed, nothing tells whether the rest arrives.
-	})
-	if inner.download(flow) != nil {
-		reset()
-	}
-	sending.Wait()
-	return true
-}
-
-// giveUpSoon is for a connection that the container has reset. A write to a destination that takes nothing would never learn of that.
-func giveUpSoon(outer *net.TCPConn) { _ = outer.SetWriteDeadline(time.Now().Add(lastPackets)) }
 
 // holdLittle bounds what waits unsent in the kernel, which is the gateway's memory.
 func holdLittle(conn *net.TCPConn, bytes int) {

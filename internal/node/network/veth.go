@@ -24,6 +24,8 @@ const (
 	vethWindow = 2 << 20
 	// vethCongestion is built into every kernel, and does not pace. A veth pair has no queue to spare.
 	vethCongestion = "reno"
+	// mostProbes is Linux's limit on TCP_KEEPCNT.
+	mostProbes = 127
 )
 
 // hubSide is the gateway's side of its agent's [hub].
@@ -139,9 +141,8 @@ func (h *hubSide) dial(ctx context.Context, link int, s socket) (innerConn, erro
 type vethConn struct{ kernelEnd }
 
 func (c vethConn) upload(f *flow, to *egress.Writer) (int64, error) {
-	wasReset := c.wasReset
 	return splice(f.outer, c.conn, f.buffers, func(bytes int, write egress.WriteFunc) (int, error) {
-		f.take(bytes, wasReset)
+		f.take(bytes)
 		return to.Send(bytes, write)
 	})
 }
@@ -168,9 +169,22 @@ func (c vethConn) wasReset() bool {
 	return events[0].Revents&unix.POLLERR != 0
 }
 
+func (c vethConn) delivered(bool) bool {
+	info, err := egress.Info(c.conn)
+	return err == nil && info.Unacked == 0 && info.Notsent_bytes == 0
+}
+
+func (c vethConn) gone() bool {
+	info, err := egress.Info(c.conn)
+	return err != nil || info.State == unix.BPF_TCP_CLOSE
+}
+
+func (c vethConn) keepAsking() {
+	_ = c.conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: lastPackets, Interval: lastPackets, Count: mostProbes}) // It fails only once it is closed.
+}
+
 func (c vethConn) abort() {
 	_, _ = setOption(c.conn, unix.SOL_SOCKET, unix.SO_PRIORITY, 0), c.conn.Close()
 }
 
-// close leaves the kernel to deliver the rest of the download.
-func (c vethConn) close() { _, _ = c.conn.SetLinger(-1), c.conn.Close() }
+func (c vethConn) close() { _ = c.conn.Close() }

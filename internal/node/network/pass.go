@@ -1,0 +1,103 @@
+//go:build linux
+
+package network
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"sublet.example/sublet/mono"
+)
+
+// mostDiscarded bounds what is read for a container that has closed its end, so that its destination goes on reading.
+const mostDiscarded = 64 << 20
+
+// pass joins a connection of the node's to one with the container until both have ended, and reports whether the second could be made.
+//
+// A failure on either side resets the other, so that what was cut short never looks whole. That reset follows the bytes that came
+// before it: the gateway has acknowledged those, so their sender takes them for delivered.
+func (r *relay) pass(ctx context.Context, own *seat, outer *net.TCPConn, join func(context.Context) (innerConn, error)) (joined bool) {
+	defer outer.Close()
+	_ = outer.SetLinger(0) // So a close resets it, also if this process dies.
+	holdLittle(outer, window)
+	flow := r.flows.add(own.id.socket, outer)
+	defer r.flows.remove(flow)
+	inner, err := join(ctx)
+	if err != nil {
+		return false
+	}
+	defer inner.close()
+	flow.watch(inner.wasReset)
+	flow.buffers = newBuffers(&r.allowance, kernelEnd{outer}, inner)
+	defer flow.buffers.release()
+	open, closed := context.WithCancel(context.Background())
+	defer closed()
+	p := passage{flow, inner, own, sync.OnceFunc(func() {
+		closed()
+		inner.abort()
+		_ = outer.Close()
+		r.flows.remove(flow)
+	})}
+	defer context.AfterFunc(ctx, p.reset)()
+	downloading, downloaded := context.WithCancel(open)
+	var sending sync.WaitGroup
+	sending.Go(func() { p.up(open, downloading) })
+	p.down(open)
+	downloaded()
+	sending.Wait()
+	return true
+}
+
+// passage is a connection that has both of its ends.
+type passage struct {
+	flow  *flow
+	inner innerConn
+	seat  *seat
+	reset func()
+}
+
+// up delivers what the container sends. It then ends the connection, once the container has no more use for it.
+func (p passage) up(open, downloading context.Context) {
+	outer := p.flow.outer
+	sent, err := p.inner.upload(p.flow, pacer.Pace(open, outer))
+	if err != nil {
+		p.flow.all.breakOff(p.flow, sent)
+		<-p.flow.over
+		// A container that is held up in a write may never read the rest of its reply.
+		lookUntil(downloading, func(waited time.Duration) bool { return waited >= lastPackets || p.inner.gone() })
+		p.reset()
+		return
+	}
+	p.seat.halfClosed.Store(true)
+	_ = outer.CloseWrite()
+	p.flow.all.finish(p.flow, sent)
+	<-p.flow.over // Once it is closed, nothing tells whether the rest arrives.
+	p.inner.keepAsking()
+	lookUntil(downloading, func(time.Duration) bool { return p.inner.gone() })
+	_ = outer.Close()
+}
+
+// down returns once the container has all that it was sent, or can take no more.
+func (p passage) down(open context.Context) {
+	err := p.inner.download(p.flow)
+	lookUntil(open, func(time.Duration) bool { return p.inner.gone() || p.inner.delivered(err == nil) })
+	switch {
+	case err == nil:
+	case p.inner.gone():
+		p.flow.noteReset()
+		_, _ = io.CopyN(io.Discard, p.flow.outer, mostDiscarded)
+	default:
+		p.reset()
+	}
+}
+
+// lookUntil waits for what the kernel does not signal, or for the end of ctx. It counts time in looks, and so leaves out a pause of this process.
+func lookUntil(ctx context.Context, done func(waited time.Duration) bool) {
+	var waited time.Duration
+	for pause := firstLook; !done(waited) && mono.Sleep(ctx, pause) == nil; pause = min(2*pause, lastLook) {
+		waited += pause
+	}
+}

@@ -11,3 +11,5 @@
 **Cost.** Those files count as scratch space, and are saved with the checkpoint.
 
 **Tests.** `TestAFirstCheckpointStartsWithWhatTheImageHasInItsFolder`.
+
+The first fix used `os.CopyFS`. The independent test of it found that a FIFO, or a name that is not UTF-8, then failed the start. The copy now leaves out special files, and takes any name.

@@ -20,3 +20,16 @@ What a quiet server or daemon would have written later still can't be known. [No
 **Cost.** A task that leaves a harmless process of another kind, such as `vmstat 5 &`, now fails, as it did in 0.3.0. It must end that process, or have the label `sublet.example/leftovers=killed`.
 
 **Tests.** `TestALeftoverThatIsKilledFailsItsTaskUnlessItWasIdle`. It has the stories of the test that it replaces, and expects a failure of seven that used to succeed.
+
+## What the independent test of the fix found
+
+Each is now a story of the same test.
+
+| Bug | Fix |
+| --- | --- |
+| A worker that had sent to statsd or syslog passed for a server | A datagram socket counts only if it was bound on purpose: to an address, a name, or a port below the ephemeral ones |
+| So did one whose `multiprocessing.Manager` listened | A child's Unix socket counts only while the eldest waits for a child |
+| What an exec left behind failed the task | Each exec's monitor notes its session, and those count as idle |
+| `tail -f` failed a task whose input was a pipe | It goes by whether `tail` is reading a pipe |
+
+A quiet worker that also listens on TCP, as for its metrics, still passes for a server.

@@ -9,3 +9,5 @@
 **Fix.** The launcher makes each that is missing, for the container's user.
 
 **Tests.** `TestAnImagesLinksAndTemporaryFoldersAreAsItWasBuilt`.
+
+The first fix made them before the spec's files, so a file or a mount at a volume's path failed the start, as the independent test of it found. They now come last.

@@ -11,3 +11,5 @@
 **Cost.** One more folder is made and removed for each bare command.
 
 **Tests.** `TestABareCommandsTwoTemporaryFoldersAreApart`. `TestAnOutputIsFoundThroughLinksAsTheCommandFindsIt` counted on the bug, and now makes the file that its link names.
+
+**Left.** An agent that is taken back to 0.4.0 while containers run looks in `/tmp` for their outputs in `/var/tmp`, and through a link may keep the wrong file. A new version of the record would stop that agent, but also a keeper of 0.4.0 during an upgrade. So a node must be drained before it goes back.

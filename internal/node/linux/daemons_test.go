@@ -125,6 +125,10 @@ s.listen()
 		"printing":   {python(listens + "while True: print(1, flush=True); time.sleep(1)"), "out", "python3", stillOpen},
 		"busy":       {python(listens + "while True: pass"), "out", "python3", stillOpen},
 		"beside":     {python(listens+"s.accept()") + " (sleep 1000; echo late) &", "out", "python3", stillOpen},
+		"sender":     {python(`import socket, time; s = socket.socket(type=socket.SOCK_DGRAM); s.sendto(b"", ("127.0.0.1", 9)); time.sleep(1000)`), "out", "python3", stillOpen},
+		"helped":     {python("import os, time\nif os.fork(): time.sleep(1000)\n" + listens + "s.accept()"), "out", "python3", stillOpen},
+		"wrapped":    {"(" + python(listens+"s.accept()") + " wait) &", "", "python3", 0},
+		"fed":        {": >log; echo | tail -f log &", "", "tail", 0},
 		"asleep":     {python("import time; time.sleep(1000); print(1)"), "out", "python3", stillOpen},
 		"stream":     {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", "sleep", stillOpen},
 		"stderr":     {"exec 3>&2; " + daemon("sleep 1000; echo late >&3"), "", "sleep", stillOpen},
@@ -151,6 +155,8 @@ s.listen()
 	failed := shell("sleep 1000 >out & exit 42")
 	failed.Outputs = []string{"out"}
 	r.start("failed", failed)
+	r.idle("entered", shell(":"))
+	r.finish(r.exec("entered", host.ExecCommand{Argv: []string{"sh", "-c", "(sleep 1000; true)" + quietly + " : >done"}}))
 	linuxtest.Eventually(t, "a deadline is lifted", func() bool { return r.get("late").Deadline == 0 && r.get("ticking").Deadline == 0 })
 	r.awaitLeftovers()
 	for id, story := range stories {
@@ -168,6 +174,7 @@ s.listen()
 		}
 	}
 	r.expectEnd("failed", container.Exited, 42)
+	r.expectEnd("entered", container.Exited, 0)
 	if _, got := r.output("filter"); got != "a\nb\n" {
 		t.Errorf("the filter behind an idle leftover gave %q", got)
 	}

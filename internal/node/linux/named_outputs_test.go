@@ -147,6 +147,9 @@ func TestAnImagesLinksAndTemporaryFoldersAreAsItWasBuilt(t *testing.T) {
 	}
 
 	r.run("volume", task(": >/data/new"))
+	atVolume := task("test -f /data")
+	atVolume.Files = []container.File{{Path: "/data", Content: []byte("x")}}
+	r.run("at-volume", atVolume)
 
 	inMemory := task("echo >/dev/shm/f")
 	inMemory.Outputs = []string{"/dev/shm/f"}

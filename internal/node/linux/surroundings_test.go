@@ -4,12 +4,16 @@ package linux_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"testing/fstest"
 
+	"golang.org/x/sys/unix"
+
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
 func TestABareCommandsTwoTemporaryFoldersAreApart(t *testing.T) {
@@ -58,7 +62,11 @@ print("done")`)
 func TestAFirstCheckpointStartsWithWhatTheImageHasInItsFolder(t *testing.T) {
 	n, shared := imageNode(t), newGatedStore(t)
 	close(shared.gate)
-	n.Containers.Store = shared
+	images := linuxtest.NewFolderImages(t)
+	n.Containers.Store, n.Containers.Access.Images = shared, images
+	if home := images.Layers[0] + "/home/app/"; errors.Join(unix.Mkfifo(home+".pipe", 0o600), os.WriteFile(home+".\xff", nil, 0o600)) != nil {
+		t.Fatal("the image can't have odd files")
+	}
 	r := open(t, n)
 	s := inImage("app", "cd /home/app; echo *; stat -c '%U %a' tool; tool; mv tool moved; exit 1")
 	s.Checkpoint, s.CheckpointKey, s.SplitStderr = "/home/app", "task", true

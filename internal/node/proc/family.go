@@ -82,27 +82,44 @@ func Families(pids []int, pace func()) (map[int]Family, error) {
 	return families, nil
 }
 
-// IsPipe reports whether one of a process's open files is known to be a pipe.
-func IsPipe(pid, fd int) bool {
-	s, err := Statx(fmt.Sprintf("/proc/%d/fd/%d", pid, fd), 0)
-	return err == nil && s.Mode&unix.S_IFMT == unix.S_IFIFO
+// blockedIn returns the system call in which a process's first thread waits, and its first argument. The call is -1 if none is known.
+func blockedIn(pid int) (call, first int) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", pid)) // The scan fails then, as it does for a thread that runs.
+	var argument uint64
+	if _, err := fmt.Sscan(string(text), &call, &argument); err != nil {
+		return -1, 0
+	}
+	return call, int(argument)
 }
 
 // AwaitsPipe reports whether a process's first thread is known to be waiting in a read of a pipe.
 func AwaitsPipe(pid int) bool {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", pid)) // The scan fails then, as it does for a thread that runs.
-	var call, first int
-	if _, err := fmt.Sscan(string(text), &call, &first); err != nil {
-		return false
-	}
-	return (call == unix.SYS_READ || call == unix.SYS_READV || call == unix.SYS_SPLICE) && IsPipe(pid, first)
+	call, fd := blockedIn(pid)
+	s, err := Statx(fmt.Sprintf("/proc/%d/fd/%d", pid, fd), 0)
+	return (call == unix.SYS_READ || call == unix.SYS_READV || call == unix.SYS_SPLICE) && err == nil && s.Mode&unix.S_IFMT == unix.S_IFIFO
 }
 
-// Listens reports whether a process is known to have a socket on which it waits for callers. It calls pace before each file that it looks at.
-func Listens(pid int, pace func()) bool {
+// AwaitsChild reports whether a process's first thread is known to be waiting as a shell does for a child.
+func AwaitsChild(pid int) bool {
+	call, _ := blockedIn(pid)
+	return call == unix.SYS_WAIT4 || call == unix.SYS_WAITID || call == unix.SYS_RT_SIGSUSPEND
+}
+
+// Reach is from where a process takes calls.
+type Reach uint8
+
+// The reaches, in order.
+const (
+	Deaf  Reach = iota
+	Local       // On a Unix socket.
+	Network
+)
+
+// Listens returns the widest reach that a process is known to have. It calls pace before each file that it looks at.
+func Listens(pid int, pace func()) (reach Reach) {
 	p, err := Open(pid)
 	if err != nil {
-		return false
+		return Deaf
 	}
 	defer p.Close()
 	files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid)) // A process that is gone has none.
@@ -113,18 +130,29 @@ func Listens(pid int, pace func()) bool {
 		}
 		theirs, _ := strconv.Atoi(file.Name()) // The kernel wrote it.
 		if socket, err := p.CopyFD(theirs); err == nil {
-			listens := awaitsCallers(socket)
-			if _ = unix.Close(socket); listens {
-				return true
-			}
+			reach = max(reach, reachOf(socket))
+			_ = unix.Close(socket) // It is a copy.
 		}
 	}
-	return false
+	return reach
 }
 
-func awaitsCallers(socket int) bool {
-	accepts, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_ACCEPTCONN) // Each is zero after an error.
+func reachOf(socket int) Reach {
+	const firstEphemeral = 32768       // A socket that only sends datagrams is given such a port, and no address.
+	own, _ := unix.Getsockname(socket) // Each is zero after an error.
+	accepts, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_ACCEPTCONN)
 	kind, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_TYPE)
-	_, err := unix.Getpeername(socket)
-	return accepts != 0 || kind == unix.SOCK_DGRAM && errors.Is(err, unix.ENOTCONN)
+	reach, named := Network, false
+	switch own := own.(type) {
+	case *unix.SockaddrInet4:
+		named = own.Port > 0 && own.Port < firstEphemeral || own.Addr != [4]byte{}
+	case *unix.SockaddrInet6:
+		named = own.Port > 0 && own.Port < firstEphemeral || own.Addr != [16]byte{}
+	case *unix.SockaddrUnix:
+		reach, named = Local, strings.Trim(own.Name, "@") != ""
+	}
+	if _, err := unix.Getpeername(socket); accepts != 0 || kind == unix.SOCK_DGRAM && named && errors.Is(err, unix.ENOTCONN) {
+		return reach
+	}
+	return Deaf
 }

@@ -6,16 +6,22 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// makeVolumes gives the container's user each volume that its image declares, and that no layer has.
+// makeVolumes gives the container's user each volume that its image declares, and for which neither it nor the spec has anything.
 func (p *Plan) makeVolumes() error {
 	for _, dir := range p.Volumes {
+		if beneath(filepath.Clean(dir), p.MountTargets()) {
+			continue
+		}
 		if err := p.makeFolder(dir); err != nil && !errors.Is(err, fs.ErrExist) { // It may be a link to nowhere.
 			return fmt.Errorf("the image's volumes: %w", err)
 		}
@@ -29,11 +35,9 @@ func (p *Plan) seedCheckpoint(own []graft) error {
 	if _, err := os.Stat(p.Checkpoint); p.Restored || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	built := os.DirFS(p.Checkpoint)
 	err := inOrder(
 		func() error { return os.NewSyscallError("fchdir", unix.Fchdir(own[0].tree)) },
-		func() error { return os.CopyFS(".", built) },
-		func() error { return fs.WalkDir(built, ".", copyAttributes) },
+		func() error { return filepath.Walk(p.Checkpoint+"/", p.copyToCheckpoint) },
 		func() error { return os.Chdir("/") })
 	if err != nil {
 		return fmt.Errorf("checkpoint: copying what the image has there: %w", err)
@@ -41,19 +45,50 @@ func (p *Plan) seedCheckpoint(own []graft) error {
 	return nil
 }
 
-// copyAttributes leaves the top folder its user's.
-func copyAttributes(name string, original fs.DirEntry, err error) error {
-	if err != nil || name == "." {
+// copyToCheckpoint copies one entry to the working folder. [os.CopyFS] would refuse a name that is not UTF-8, and a pipe, which no checkpoint keeps.
+func (p *Plan) copyToCheckpoint(path string, info fs.FileInfo, err error) error {
+	name := "." + strings.TrimPrefix(path, p.Checkpoint)
+	switch {
+	case err != nil, name == "./" && !p.couldWriteTo(info):
 		return err
+	case info.IsDir():
+		err = os.MkdirAll(name, 0o700)
+	case info.Mode().IsRegular():
+		err = copyFile(path, name)
+	case info.Mode().Type() == fs.ModeSymlink:
+		target, err := os.Readlink(path)
+		return cmp.Or(err, os.Symlink(target, name), setAccess(name, info))
+	default:
+		return nil
 	}
-	info, err := original.Info()
+	return cmp.Or(err, setAccess(name, info), os.Chtimes(name, info.ModTime(), info.ModTime()))
+}
+
+func copyFile(from, to string) error {
+	source, err := os.Open(from)
 	if err != nil {
 		return err
 	}
-	if err := setAccess(name, info); err != nil || info.Mode()&fs.ModeSymlink != 0 {
+	defer source.Close()
+	target, err := os.Create(to)
+	if err != nil {
 		return err
 	}
-	return os.Chtimes(name, info.ModTime(), info.ModTime())
+	_, err = io.Copy(target, source)
+	return cmp.Or(err, target.Close())
+}
+
+// couldWriteTo reports whether a folder is open to the container's user as its owner, its first group or anyone.
+func (p *Plan) couldWriteTo(folder fs.FileInfo) bool {
+	switch uid, gid := ownerOf(folder); {
+	case p.Namespace != nil && p.Namespace.UID == 0:
+		return true
+	case uid == p.UID:
+		return folder.Mode()&0o200 != 0
+	case gid == p.GID:
+		return folder.Mode()&0o020 != 0
+	}
+	return folder.Mode()&0o002 != 0
 }
 
 func ownerOf(info fs.FileInfo) (uid, gid int) {
@@ -90,12 +125,7 @@ func (k keptFolders) note(path string) {
 	if k.before == nil {
 		return
 	}
-	info, err := os.Lstat(path)
-	if err != nil || !info.IsDir() {
-		return
-	}
-	isRoot := k.plan.Namespace != nil && k.plan.Namespace.UID == 0
-	if uid, _ := ownerOf(info); isRoot || uid == k.plan.UID || info.Mode()&0o002 != 0 {
+	if info, err := os.Lstat(path); err == nil && info.IsDir() && k.plan.couldWriteTo(info) {
 		k.before[path] = info
 	}
 }

@@ -37,19 +37,21 @@ type Running struct {
 	Waiter        *proc.Process
 	PID           int // The waiter's.
 	Scratch       string
+	Status        Status
 	UID           int // The node's.
 	Group, Parent cgroup.Group
 }
 
 type joinRequest struct {
 	host.ExecCommand
+	Status    Status
 	CgroupV2  string   // The container's folder.
 	CgroupsV1 []string // The files by which to join it.
 }
 
 // Join starts a further command in a container. That is killed once ctx ends.
 func (l *Launcher) Join(ctx context.Context, in *Running, command host.ExecCommand) (*host.ExecProcess, error) {
-	request := joinRequest{ExecCommand: command, CgroupV2: in.Group.String()}
+	request := joinRequest{ExecCommand: command, Status: in.Status, CgroupV2: in.Group.String()}
 	if !in.Group.V2 {
 		request.CgroupV2, request.CgroupsV1 = "", in.Group.JoinFiles(in.Parent)
 	}

@@ -103,6 +103,9 @@ func startJoiner() (pid, input int, _ error) {
 	}
 	pid, err = proc.StartShell(append([]string{"sh", "-c", joinScript, joinArg, os.Args[0]}, r.CgroupsV1...),
 		&syscall.ProcAttr{Dir: "/", Env: os.Environ(), Files: []uintptr{0, 1, 2, requestFD, failureFD}, Sys: sys})
+	if err == nil {
+		r.Status.noteExec(pid)
+	}
 	return pid, input, err
 }
 

@@ -204,11 +204,11 @@ func (p *Plan) enterImage(root string, g carried) error {
 		p.dropCovered,
 		p.takeHostname,
 		p.addAccounts,
-		p.makeVolumes,
 		func() error { return p.seedCheckpoint(g.own) },
 		func() error { return p.attach(g.own) },
 		p.dropRestored,
 		func() error { return p.writeFiles(append(files, p.Files...)) },
+		p.makeVolumes,
 		func() error { return p.makeFolder(p.workingDir()) },
 		p.sealFiles); err != nil {
 		return err

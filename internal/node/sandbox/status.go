@@ -17,6 +17,7 @@ const (
 	exitFile   = "exit"   // The exit code. Empty until every process is gone, and if the waiter was killed.
 	leftFile   = "left"   // The exit code of a command that has left processes behind.
 	signalFile = "signal" // The waiter's standard error, on which a shell names the signal that ended its command.
+	execsFile  = "execs"  // The session of each further command, a line each, from its monitor.
 	errorFile  = "error"  // Why the command could not be run. Empty once it has been.
 )
 
@@ -49,6 +50,27 @@ func (s Status) HasLeftovers() bool { return s.text(leftFile) != "" && s.Running
 
 // CommandExited reports whether the command has exited, whatever it left running.
 func (s Status) CommandExited() bool { return s.text(leftFile) != "" || s.text(exitFile) != "" }
+
+// ExecSessions returns the sessions in which further commands have run, as the node numbers them.
+func (s Status) ExecSessions() (sessions []int) {
+	for line := range strings.FieldsSeq(s.text(execsFile)) {
+		if session, err := strconv.Atoi(line); err == nil {
+			sessions = append(sessions, session)
+		}
+	}
+	return sessions
+}
+
+// noteExec drops errors: what the command leaves behind then counts as the task's own.
+func (s Status) noteExec(session int) {
+	if s == "" { // An agent of 0.4.0 names no folder.
+		return
+	}
+	if f, err := os.OpenFile(rundir.Folder(s).Path(execsFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
+		_, _ = f.WriteString(strconv.Itoa(session) + "\n")
+		_ = f.Close()
+	}
+}
 
 // ExitedAt returns when the waiter gave an exit code, if it has.
 func (s Status) ExitedAt() (_ time.Time, exited bool) {

@@ -48,11 +48,14 @@ func (l *leftoverLooker) idle() (pids []int) {
 	if now == nil || l.halfway == nil || !now.printed.Equal(l.halfway.printed) {
 		return nil
 	}
+	execs := l.status().ExecSessions()
 	for eldest, f := range now.families {
-		switch {
+		switch session, _ := unix.Getsid(eldest); { // One that has gone has none.
+		case slices.Contains(execs, session): // Its output is not the task's.
+			pids = append(pids, f.PIDs...)
 		case f.CPU-l.halfway.families[eldest].CPU > idleCPU:
 			return nil
-		case l.onlyStandsBy(f):
+		case l.onlyStandsBy(eldest, f):
 			pids = append(pids, f.PIDs...)
 		case slices.ContainsFunc(f.Childless, func(pid int) bool { return !proc.AwaitsPipe(pid) }):
 			return nil
@@ -62,9 +65,15 @@ func (l *leftoverLooker) idle() (pids []int) {
 }
 
 // onlyStandsBy reports whether a family that is quiet has no work of its own to finish: it is a server, an idle daemon, or a lone `sleep` or `tail -f`.
-func (l *leftoverLooker) onlyStandsBy(f proc.Family) bool {
-	status, _ := proc.ReadStatus(f.PIDs[0])
-	return len(f.PIDs) == 1 && (status.Name == "sleep" || status.Name == "tail" && !proc.IsPipe(f.PIDs[0], unix.Stdin)) ||
-		slices.ContainsFunc(f.PIDs, func(pid int) bool { return proc.Listens(pid, l.pay) }) ||
-		l.areIdleDaemons(f.PIDs)
+func (l *leftoverLooker) onlyStandsBy(eldest int, f proc.Family) bool {
+	status, _ := proc.ReadStatus(eldest)
+	return len(f.PIDs) == 1 && (status.Name == "sleep" || status.Name == "tail" && !proc.AwaitsPipe(eldest)) || l.isServer(eldest, f) || l.areIdleDaemons(f.PIDs)
+}
+
+// isServer takes a child with only a Unix socket for its parent's helper, unless that does nothing but wait for it.
+func (l *leftoverLooker) isServer(eldest int, f proc.Family) bool {
+	return slices.ContainsFunc(f.PIDs, func(pid int) bool {
+		reach := proc.Listens(pid, l.pay)
+		return reach == proc.Network || reach == proc.Local && (pid == eldest || proc.AwaitsChild(eldest))
+	})
 }

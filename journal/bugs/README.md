@@ -1,26 +1,34 @@
 # Bugs
 
-- [A Dask query stalled after all workers were killed](a-dask-query-stalls.md)
 - [A queue's backup from before the upgrade raised no alert](a-backup-from-before-the-upgrade-raised-no-alert.md)
+- [A backup lost its name with the power](a-backups-name-was-not-synced.md)
 - [A full or hung disk wedged the queue](a-bad-disk-wedged-the-queue.md)
 - [The restart of a busy agent passed for a copy of its machine](a-busy-agents-restart-passed-for-a-clone.md)
 - [Reading a running task's output did not return](a-busy-log-never-ended.md)
 - [A busy thread hid behind idle ones](a-busy-thread-hid-behind-idle-ones.md)
+- [A checkpoint folder hid the image's files](a-checkpoint-hid-an-images-files.md)
 - [A checkpoint's folder came back with mode 755](a-checkpoint-lost-its-mode.md)
 - [A clock that was put back with the queue's folder repeated ids](a-clock-that-was-put-back-repeated-ids.md)
 - [A clone took a live node's name](a-clone-took-a-live-name.md)
 - [A conflict crashed a later session](a-conflict-crashed-a-later-session.md)
 - [A pod ran twice when its start was tried again at a broker of another release](a-conflict-was-taken-for-a-refusal.md)
 - [A cut-off broker lifted a team's quota](a-cut-off-broker-lifted-a-quota.md)
+- [A scheduler with a damaged log never started again](a-damaged-queue-log-was-not-copied.md)
+- [A Dask query stalled after all workers were killed](a-dask-query-stalls.md)
 - [A deadline fell on a command that had exited](a-deadline-fell-on-a-command-that-had-exited.md)
 - [A deleted file passed for a surge](a-deleted-file-passed-for-a-surge.md)
 - [A Deployment made failed pods without end, and a resized pod waited for ever](a-deployment-flooded-and-a-resized-pod-waited.md)
 - [A deposed adapter failed its successor's pods](a-deposed-adapter-failed-pods.md)
+- [A deposed leader never caught up](a-deposed-leader-never-caught-up.md)
 - [A detached task succeeded, and its log was lost with its node](a-detached-tasks-log-was-lost-with-its-node.md)
+- [One disk from before a restore erased the other two](a-disk-from-before-a-restore-erased-the-others.md)
+- [A file system inside a shared folder was missing in tasks](a-disk-inside-a-shared-folder-was-missing.md)
 - [A download ran on a service's own core](a-download-ran-on-a-services-own-core.md)
 - [A failed mount at a path of its own passed for a new store](a-failed-mount-at-a-new-path-passed-for-a-store.md)
 - [A failed pull showed secrets to viewers](a-failed-pull-showed-secrets.md)
 - [A failed read of the free space stopped the scheduler](a-failed-read-of-free-space-stopped-the-scheduler.md)
+- [After a failed sync, later writes rested on a hole in the log](a-failed-sync-left-a-hole-in-the-log.md)
+- [A failed task lost the output that had been read](a-failed-task-lost-what-was-read.md)
 - [A task succeeded with zeros for its output after its disk had failed a write](a-failed-write-gave-zeros.md)
 - [In an image, a spec's file was missing, or replaced a checkpoint's](a-file-was-missing-in-an-image.md)
 - [A folder of inputs replaced a restored checkpoint](a-folder-replaced-a-checkpoint.md)
@@ -29,11 +37,17 @@
 - [A frozen node's unread output paused placement](a-frozen-node-pauses-placement.md)
 - [A scheduler on a full disk called its folder damaged](a-full-disk-was-called-damaged.md)
 - [A disk that was full, or put back, gave a success](a-full-or-put-back-disk-gave-success.md)
+- [A container at its limit of processes lost its waiter](a-full-pid-limit-killed-the-waiter.md)
+- [A group and an urgent task blocked each other](a-group-and-an-urgent-task-blocked-each-other.md)
+- [A group blamed the wrong member](a-group-blamed-the-wrong-member.md)
+- [A held-up heartbeat grew a grant](a-held-up-heartbeat-grew-a-grant.md)
 - [A hung disk held up a replica's copy for ever, and a lone member's looked well](a-hung-disk-held-a-copy-and-looked-well.md)
 - [A store's mount that hung took a broker's threads](a-hung-mount-leaked-a-brokers-threads.md)
 - [A job came back from the store in another state](a-job-came-back-in-another-state.md)
 - [A kept node was never given up](a-kept-node-was-never-given-up.md)
 - [A kill during a member's first start left a folder that was called damaged](a-killed-first-start-read-as-damage.md)
+- [A task succeeded although a leftover was killed in mid-work](a-killed-leftover-cut-a-success.md)
+- [A late request undid a secret, a retry or a stop](a-late-request-undid-a-later-one.md)
 - [A stop that was held up undid a later resume](a-late-stop-undid-a-resume.md)
 - [A ledger that was founded again lent at once](a-ledger-founded-again-lent-at-once.md)
 - [A lesser pod went first](a-lesser-pod-went-first.md)
@@ -46,10 +60,12 @@
 - [A moved node's containers obeyed the wrong pool](a-moved-nodes-containers-obeyed-the-wrong-pool.md)
 - [A new CA under the old subject left the old one's connections open](a-namesake-ca-kept-old-connections.md)
 - [Adding a submitter to a team gave its older tasks a second copy of that team's quota](a-new-member-doubled-a-quota.md)
+- [A node that only said hello was never lost](a-node-that-only-said-hello-was-never-lost.md)
 - [A node with a hung disk went on lending](a-node-with-a-hung-disk-went-on-lending.md)
 - [A node that could not write logs went on taking work](a-node-without-logs-stayed-open.md)
 - [A node's trouble with layers failed tasks for good](a-nodes-trouble-with-layers-failed-tasks.md)
 - [A notice killed the program behind a shell](a-notice-killed-the-program-behind-a-shell.md)
+- [A notice let a shell take its next step](a-notice-let-a-shell-take-its-next-step.md)
 - [A paused node blamed its disk](a-paused-node-blamed-its-disk.md)
 - [A pod blamed a Secret that was there](a-pod-blamed-a-secret-that-was-there.md)
 - [A pod ran on after its exit](a-pod-ran-on-after-its-exit.md)
@@ -60,31 +76,42 @@
 - [A refused pod waited for ever](a-refused-pod-waited-for-ever.md)
 - [`job submit` said that it was refused, and the job was added](a-refused-submission-was-added.md)
 - [An attempt began from nothing when the store's mount went during its wait](a-remount-hid-a-checkpoint.md)
+- [A removed leader took the news along](a-removed-leader-took-the-news-along.md)
 - [A pool that had left the policy could not be stopped](a-removed-pool-could-not-be-stopped.md)
 - [A pool that was removed while stopped showed as stopped for ever](a-removed-pool-stayed-stopped.md)
 - [A repeated delete took the next attempt's mark](a-repeated-delete-took-the-next-mark.md)
+- [A repeated submit lost its key](a-repeated-submit-lost-its-key.md)
 - [A replica's copy filled the others' disks, or never finished](a-replicas-copy-never-finished.md)
 - [A task succeeded, and the queue deleted its output](a-rerun-lost-its-output.md)
 - [An agent that restarted while its mount was gone dropped a save](a-restart-with-the-mount-gone-dropped-a-save.md)
 - [A restore of the ledger counted old ends as new](a-restore-raised-work-lost.md)
+- [A restore that the ledger could not see raised no alert](a-restore-that-the-ledger-could-not-see.md)
 - [After a restore a node passed for a copy, and its tasks had two containers](a-restored-node-passed-for-a-copy.md)
+- [A restored queue did not know of a retry](a-restored-queue-did-not-know-of-a-retry.md)
 - [`pki revoke` succeeded with an empty list of brokers](a-revocation-with-no-brokers-succeeded.md)
 - [The authority renewed a certificate that the ledger listed](a-revoked-serial-was-renewed.md)
 - [After a rollback, a running container was reported lost](a-rollback-reported-running-work-lost.md)
 - [A rotation locked out the holders that a restore had forgotten](a-rotation-locked-out-what-a-restore-forgot.md)
+- [A salvage converted the folder that it read](a-salvage-converted-its-source.md)
 - [A scheduler with no broker looked well](a-scheduler-without-brokers-looked-well.md)
 - [A second rollback went unnoticed](a-second-rollback-went-unnoticed.md)
+- [A secret replaced an input](a-secret-replaced-an-input.md)
 - [A service with a high score outranked the decoy](a-service-outranked-the-decoy.md)
+- [A shared folder that was named through a link showed what is hidden](a-shared-link-showed-the-store.md)
 - [A short outage failed a long job's task](a-short-outage-failed-a-long-job.md)
 - [A moved container's shorter lease was lost with the agent](a-shorter-lease-was-lost-with-the-agent.md)
 - [A node that slept through a restore proved a false rollback](a-sleeping-node-proved-a-false-rollback.md)
+- [A slow broker took work after a stop had returned](a-slow-broker-took-work-after-a-stop.md)
 - [A slow path to the ledger never recovered](a-slow-path-to-the-ledger-never-recovered.md)
+- [One changed bit in a snapshot's index dropped acknowledged writes](a-snapshots-index-had-no-checksum.md)
 - [A sound backup of the queue was called damaged](a-sound-backup-was-called-damaged.md)
 - [A start that crossed an agent's restart was reported lost](a-start-crossed-an-agents-restart.md)
 - [The test of two teams failed when its surge cost no work](a-surge-that-cost-nothing.md)
 - [A takeover reset a task's counts, a dead node held every collector, and refusals wrote to the CA's file](a-takeover-forgave-a-tasks-strikes.md)
 - [After a restore, a task had two containers](a-task-had-two-containers-after-a-restore.md)
 - [A task that could never start let small tasks starve the large ones of a team with a quota](a-task-that-fits-nowhere-let-large-ones-starve.md)
+- [A task that was taken back to 0.3.0 waits](a-task-that-was-taken-back-waits.md)
+- [A task was killed for a pause after its exit](a-task-was-killed-for-a-pause-after-its-exit.md)
 - [A victim's teardown passed for a surge](a-teardown-passed-for-a-surge.md)
 - [A termination message reached viewers](a-termination-message-reached-viewers.md)
 - [A test of `policy set` counted nodes that were still changing pool](a-test-counted-nodes-that-were-changing-pool.md)
@@ -98,15 +125,25 @@
 - [Agents never learned of new brokers](agents-missed-new-brokers.md)
 - [An absent replica passed for an upgraded one](an-absent-replica-passed-for-upgraded.md)
 - [An adapter without the API server kept the pool](an-adapter-without-kubernetes-kept-the-pool.md)
+- [An election hid a rollback](an-election-hid-a-rollback.md)
 - [Tasks that were running when their store was emptied could not save](an-emptied-store-dropped-running-checkpoints.md)
+- [An image with an empty entry point did not start](an-empty-entry-point-failed.md)
+- [An exec exited 0 while its container was being killed](an-exec-succeeded-during-a-kill.md)
 - [An idle helper cut a filter's output](an-idle-helper-cut-a-filters-output.md)
 - [An idle node with `cpus` was taken for a clone at its upgrade](an-idle-node-waited-at-its-upgrade.md)
 - [A kill's detail blamed an idle service](an-idle-service-grew-most.md)
 - [An image's stop signal was ignored](an-images-stop-signal-was-ignored.md)
+- [An image's VOLUME was missing](an-images-volume-was-missing.md)
 - [An inner mount hid nothing](an-inner-mount-hid-nothing.md)
+- [An input took an image's folder from its users](an-input-took-an-images-folder.md)
 - [`run` said that it had cancelled a task that ran on](an-interrupt-in-an-outage-left-the-task.md)
+- [An old disk voted for no new member](an-old-disk-voted-for-no-new-member.md)
+- [An old output with `{index}` in its name could not be read](an-old-output-named-index-was-unreadable.md)
+- [An older scheduler ran another job than was submitted](an-older-scheduler-ran-another-job.md)
 - [An outage of the ledger of 12 s can kill a container on a full node](an-outage-of-12-s-can-kill.md)
 - [A task that fit no node halved its team's share](an-unfit-task-cut-its-teams-share.md)
+- [A count of kills that could not be read passed for zero](an-unread-count-of-kills-was-zero.md)
+- [Another job's retry revived a cancelled task](another-jobs-retry-revived-a-cancelled-task.md)
 - [The authority locked out rightful holders, and missed some that it revoked](authority-locked-out-or-let-in.md)
 - [Batch passed the ingress policies of its machine's pods](batch-passed-ingress-policies.md)
 - [A service pod that was bound to the machine stopped counting](bound-pod-stopped-counting.md)
@@ -123,43 +160,66 @@
 - [Ctrl-C made `job submit` submit its cut input](ctrl-c-submitted-cut-input.md)
 - [The queue kept none of the log of a task that had written too much](cut-log-not-kept.md)
 - [What a daemon would have written later is lost, and its task succeeds](daemon-writes-too-late.md)
+- [A damaged checkpoint was restored](damaged-checkpoint-was-restored.md)
 - [Deadlines on a node fell early, or late](deadlines-on-a-node-fell-early-or-late.md)
+- [Deleting scratch space slowed a service for half a minute](deleting-scratch-slowed-services.md)
+- [`run --detach` took a silent pipe for an empty one](detach-took-a-silent-pipe-for-empty.md)
 - [A task that outgrew a disk starved its node](disk-filler-starves-node.md)
 - [Names that the kernel could drop kept a task out](dropped-memory-counted-as-used.md)
+- [`exec` ignored a signal while nobody read its output](exec-ignored-a-signal.md)
+- [An executor's call failed for good when its node's gateway died](executor-call-failed-with-the-gateway.md)
+- [An executor's calls shared one object](executor-calls-shared-an-object.md)
+- [A forked child shifted an executor's results](executor-child-wrote-results.md)
+- [An executor read its files again for each try of one key](executor-read-its-files-again.md)
 - [A task succeeded with nothing in the store](exit-without-stored-output.md)
 - [Expired grants were shown as lent](expired-grants-shown-as-lent.md)
 - [`explain node` named the wrong limit while the scheduler was dead](explain-blamed-idle-without-a-scheduler.md)
+- [An exported login went to any registry](exported-login-went-to-any-registry.md)
 - [With no store, a task that passed its own limit kept no output](failed-task-kept-no-output.md)
 - [Failovers that killed, and a leader that grew](failovers-that-killed-and-a-leader-that-grew.md)
 - [Three ends that blamed the task for what its node did](false-ends.md)
+- [`job fetch` passed a task whose command never began](fetch-passed-a-task-that-never-began.md)
 - [`job fetch` exited 0 with results missing](fetch-passed-with-results-missing.md)
+- [`job fetch` took a killed task's half file for its result](fetch-took-a-killed-tasks-half-file.md)
 - [The files in a container's /dev/shm were guessed at](files-in-shared-memory-were-guessed.md)
 - [A spec's files replaced what a checkpoint had saved](files-replace-checkpoint.md)
 - [Five simulated surges took over 2 s to restore](five-surges-restored-late.md)
+- [A victim with thousands of busy processes ran on at the highest weight](forking-victim-ran-on.md)
 - [The gateway dropped what a task had sent, and its death went unseen](gateway-dropped-what-a-task-sent.md)
 - [Two fixes of the gateway made sound tasks run again](gateway-fixes-ran-tasks-again.md)
 - [The gateway's memory got a service killed](gateway-memory-killed-a-service.md)
 - [Batch's traffic ran on a core that a service had to itself](gateway-ran-on-a-services-own-core.md)
+- [A glob kept only a link, or the opposite of what was meant](glob-kept-other-than-was-meant.md)
 - [The envelope alone missed a promise in one hostile surge in 600](hostile-planner-breaks-through.md)
 - [Batch that read its own image made the kubelet evict a service](image-cache-evicts-service.md)
 - [An image's files in /tmp were hidden, and /var/tmp was the same folder](image-tmp-hidden.md)
 - [Tasks succeeded on an image that had zeros in it](image-write-error-succeeds.md)
+- [A file with `{index}` took its folder's name](indexed-file-became-its-folder.md)
 - [A small task was blamed for a disk that a service had filled](innocent-named-for-disk.md)
 - [Many small files crossed the kubelet's inode threshold](inodes-cross-threshold.md)
+- [An input that changed during its upload came as a mix](input-changed-while-it-was-read.md)
+- [No input was deleted while leaders kept changing](inputs-outlasted-short-terms.md)
+- [An interrupted exec ended its command's input](interrupted-exec-ended-its-input.md)
+- [A job's file joined two values into one](job-file-joined-its-values.md)
 - [Jobs ran, and succeeded, on input that nobody meant](jobs-ran-on-the-wrong-input.md)
 - [The kernel killed a service while a victim's memory was on its way back](kernel-killed-a-service-behind-a-victim.md)
+- [A killed fetch left its draft inside the result](killed-fetch-left-its-draft.md)
 - [Kills for a lease counted on a write that failed](kills-for-a-lease-counted-on-a-write.md)
+- [Kills that broke promises under a hostile planner](kills-that-broke-promises-under-a-hostile-planner.md)
 - [`kubectl logs` hid missing output](kubectl-logs-hid-missing-output.md)
 - [Large submissions and fetches failed on a slow link](large-calls-failed-on-a-slow-link.md)
 - [A large submission waited out a frozen leader](large-request-waited-for-a-frozen-leader.md)
 - [Late catching up, and grants that flap](late-catch-up-and-flapping.md)
 - [Late restores in harsh spikes](late-restores-in-harsh-spikes.md)
+- [A layer lost files in a loss of power, on Btrfs](layer-was-not-on-a-btrfs-disk.md)
 - [Pages freed with MADV_FREE were lent, or made permanent](lazily-freed-pages.md)
 - [Lent pods used up the agent's threads, and a reclaim was late](lent-pods-used-up-the-agents-threads.md)
 - [`sublet logs` failed inside a task](logs-failed-inside-a-task.md)
 - [One talkative task shut a node for good](long-log-shut-a-node.md)
 - [Looks at leftover processes starved a service](looks-at-leftovers-starved-a-service.md)
 - [A task's lookups made a service wait for its memory](lookups-delayed-a-service.md)
+- [An output that the store had lost or cut was read again and again](lost-output-read-as-an-outage.md)
+- [A mirror made a registry's outage final](mirror-made-an-outage-final.md)
 - [More of a pod's fields were misread](more-pod-fields-were-misread.md)
 - [A moved node's old containers are hidden from its new scheduler](moved-node-hides-guests.md)
 - [New work started long after the scheduler was cut off](new-work-started-without-a-scheduler.md)
@@ -170,10 +230,12 @@
 - [Beside another NRI plugin, the holds of pods add up (open)](nri-holds-add-up.md)
 - [The NRI plugin could stay disconnected for good](nri-plugin-stayed-disconnected.md)
 - [`ok-to-stop` missed a cut between the followers](ok-to-stop-missed-a-cut.md)
+- [`ok-to-stop` passed over a dead newcomer](ok-to-stop-passed-over-a-dead-newcomer.md)
 - [A returning node saved an old checkpoint over a newer one](old-checkpoint-replaces-new.md)
 - [After a rollback, a member of 0.2.0 stops at its next restart](old-member-dies-after-rollback.md)
 - [Older nodes ignored a spec's new fields](older-nodes-ignored-fields.md)
 - [One 503 from S3 let an old checkpoint replace a newer one](one-503-lifted-the-fence.md)
+- [One broker allowed a lease that the others would not wait out](one-broker-allowed-a-lease-that-others-did-not.md)
 - [One change of the queue had no bound](one-change-had-no-bound.md)
 - [One bare command kept a team's images off older nodes](one-command-barred-older-nodes.md)
 - [One call with no answer cost a task its checkpoint](one-lost-call-cost-a-checkpoint.md)
@@ -182,9 +244,11 @@
 - [One task shut a node, which said that it offered all that was idle](one-task-shut-the-node.md)
 - [Ordinary programs were killed at every attempt beside a sleeping service](ordinary-programs-never-finished.md)
 - [An output behind a link was dropped, and the task succeeded](output-behind-a-link.md)
+- [An output folder was half replaced](output-folder-was-half-replaced.md)
 - [Output lived only in a pipe](output-lived-only-in-a-pipe.md)
 - [Stored output went to the pool that its node had moved to](output-of-the-wrong-pool.md)
 - [Removing the package left batch running or deleted data, and a restore left servers down](package-removal-and-restore.md)
+- [A short piped input was read twice](piped-input-was-read-twice.md)
 - [Two plain kinds of program succeeded with their output cut](plain-programs-lost-output.md)
 - [Four of a pod's fields had no effect](pod-fields-had-no-effect.md)
 - [Three of a pod's fields were misread](pod-fields-were-misread.md)
@@ -197,7 +261,9 @@
 - [A job that every node refused did not fail while they were full](refused-job-never-fails.md)
 - [A refused job starved others, slept beside an empty node, or failed](refused-jobs-starved-slept-or-failed.md)
 - [Refused single tasks kept the nodes idle](refused-tasks-starve-others.md)
+- [Removing a node left a service real-time](remove-left-real-time.md)
 - [`ledger replace` left two members](replace-left-two-members.md)
+- [A restart of the agent gave a task its notice twice](restart-extended-notice.md)
 - [A restored CA gave away the names of nodes](restored-ca-freed-names.md)
 - [A restored CA frees the name of a node that renewed since the backup](restored-ca-frees-renewed-name.md)
 - [A restored CA hides holders that renewed since the backup](restored-ca-hides-renewed-holders.md)
@@ -210,10 +276,18 @@
 - [A rotation locked out the second holder of a name from 0.2.0](rotation-locked-out-a-holder-of-0.2.0.md)
 - [`run` called a task cancelled that had succeeded](run-called-a-success-cancelled.md)
 - [`run` left tasks running, gave up on a success, and mixed its streams](run-left-tasks-and-gave-up.md)
+- [`run` could mix two versions of its standard input](run-mixed-a-changing-input-file.md)
 - [`run` and `logs` wrote wrong bytes, or stopped short](run-wrote-wrong-bytes.md)
 - [S3's missing permissions and keys showed late, or not at all](s3-permissions.md)
+- [A reply that was not S3's passed for a write, or for an empty listing](s3-reply-passed-for-a-success.md)
+- [Saving a result followed a link that a task had left](saving-followed-a-tasks-link.md)
+- [A scheduler used, and swept, another cluster's store](scheduler-used-another-clusters-store.md)
+- [`sublet schedulers` passed with two of five dead](schedulers-passed-with-dead-voters.md)
+- [A second `--node-selector` replaced the first](second-selector-replaced-the-first.md)
 - [Under systemd, some services were not found, or not kept apart from batch](service-not-found-or-not-kept-apart.md)
+- [Tasks that were set aside kept a node empty](set-aside-tasks-kept-a-node-empty.md)
 - [With `shared` folders, every team's bare commands were one user](shared-folder-one-user.md)
+- [A task with little memory took ten seconds to free](shared-mappings-were-slow-to-free.md)
 - [Sleeping containers were evicted for CPU beside idle services](sleepers-were-evicted-for-cpu.md)
 - [Sleepers with many threads were evicted as starved](sleepers-with-many-threads-were-evicted.md)
 - [Small files in /dev/shm were taken to be as cheap to free as a heap](small-files-were-priced-as-pages.md)
@@ -226,11 +300,14 @@
 - [`status` said that all was well while a broker was dead](status-missed-a-broker-that-is-no-member.md)
 - [A store that hung was never given up, or never tried again](store-hangs.md)
 - [A node whose store was not mounted stored results on its own disk](store-not-mounted.md)
+- [The survivors of a kill for memory committed a cut checkpoint](survivors-of-a-kill-committed-a-checkpoint.md)
 - [The sweepers' memory was taken from the containers' room](sweepers-passed-for-other-processes.md)
 - [Tasks lost their turn under a total or a quota](tasks-lost-their-turn.md)
 - [Three tests of the node failed now and then in the emulated guests](tests-that-failed-in-the-emulator.md)
 - [The adapter never heard of revocations, and a scheduler could ask only the revoked broker](the-adapter-never-heard-of-revocations.md)
 - [The cap on batch's cache killed a task within its request](the-cache-cap-killed-a-task-on-v1.md)
+- [The first member, put back to when it was alone, forked the ledger](the-first-member-forked-the-ledger.md)
+- [The idle scheduling policy changed a program's output](the-idle-policy-changed-monos-output.md)
 - [The audit's judge and the checker were too kind](the-judges-were-too-kind.md)
 - [Copying a job's output sent the queue's lead round](the-lead-went-round.md)
 - [A failure of the node's disk was reported as "the store failed"](the-nodes-disk-was-called-the-store.md)
@@ -248,19 +325,20 @@
 - [The audit broke `notice-given` and `keeper-restores-memory`, once each](two-breaks-in-the-audit.md)
 - [Two clones took turns with a name](two-clones-took-turns-with-a-name.md)
 - [Two false reasons in the audit (open)](two-false-reasons-in-the-audit.md)
+- [Two hold-ups in a row passed for a slow path](two-hold-ups-passed-for-a-slow-path.md)
 - [Two short outages during one copy ran a finished task again](two-outages-reran-a-finished-task.md)
+- [`run` saved one output over another](two-outputs-had-one-local-name.md)
 - [With one member down, two restarts stop the ledger](two-restarts-stop-the-ledger.md)
 - [Two tests of the broker counted spare connections as links](two-tests-counted-spares-as-links.md)
 - [An upgrade from 0.2.0 runs a task again whose output was being stored](upgrade-reruns-an-exit.md)
 - [An upgraded node kept the pool that it had picked, and got its secrets](upgraded-node-kept-the-pool-it-picked.md)
+- [An unfinished upload seemed to stay after a cancel](upload-seemed-to-stay-after-a-cancel.md)
 - [Usage forgot the memory of a task that ended while its agent was away](usage-forgot-memory.md)
 - [Short tasks' GiB-hours were a few percent high, and their test hid it](usage-was-compared-with-more-than-the-tasks-held.md)
+- [A bare command's /var/tmp was its working folder](var-tmp-was-the-working-folder.md)
 - [Victims and sweeps outlasted the grant](victims-and-sweeps-outlasted-the-grant.md)
 - [A bare command saw more of its node than the manual says](view-showed-more-than-named.md)
 - [What a command inherited, and what its failure gave away](what-a-command-inherited.md)
 - [A wiped node lends again later than the search allows](wiped-node-returns-late.md)
 - [Work that a frozen agent had admitted was launched after the hold](work-was-launched-after-its-hold.md)
-- [A held-up heartbeat grew a grant](a-held-up-heartbeat-grew-a-grant.md)
-- [Tasks that were set aside kept a node empty](set-aside-tasks-kept-a-node-empty.md)
-- [A task was killed for a pause after its exit](a-task-was-killed-for-a-pause-after-its-exit.md)
-- [Kills that broke promises under a hostile planner](kills-that-broke-promises-under-a-hostile-planner.md)
+- [On XFS, a task within its scratch space failed as over_disk](xfs-task-failed-over-disk.md)

@@ -18,6 +18,7 @@
 - [Making batch's memory cheap to free](cheap-memory.md)
 - [Changes to the checker](checker-changes.md)
 - [How the checker is built](checker.md)
+- [Checking 0.4.0 from outside](checking-0.4.0-from-outside.md)
 - [Checkpoints: one object for each attempt](checkpoints-one-object-for-each-attempt.md)
 - [The client under delay and failure](client.md)
 - [Clones, rollbacks, pools and closures](clones-and-rollbacks.md)
@@ -35,6 +36,8 @@
 - [The ETL beside GNU parallel](etl-beside-gnu-parallel.md)
 - [A command inside a running task](exec.md)
 - [The faults of 842e5b7, and the test for each](faults-of-842e5b7.md)
+- [Fewer needless kills](fewer-needless-kills.md)
+- [Figures of 0.2.0 and 0.3.0](figures-before-0.4.0.md)
 - [The figures of 842e5b7](figures-of-842e5b7.md)
 - [Filling the idle cores on a kernel](filling-the-idle-cores.md)
 - [The restart rule for five members](five-members.md)
@@ -78,6 +81,7 @@
 - [What a real kernel did to the lending rule](real-kernel.md)
 - [Real-time services](real-time-services.md)
 - [Rebuilding the rule for memory](rebuilding-the-memory-rule.md)
+- [Refilling after a surge, and a cheaper agent](refilling-after-a-surge.md)
 - [Running virtual time on many CPUs](replay-time.md)
 - [Replies of real object stores](replies-of-object-stores.md)
 - [The restart gate](restart-gate.md)
@@ -108,11 +112,9 @@
 - [The machine's tables](the-machines-tables.md)
 - [The queue's packages, and a task's phase](the-queues-packages.md)
 - [The rush on a kernel: its tail, and three ways to harvest more of it](the-rush-on-a-kernel.md)
-- [Refilling after a surge, and a cheaper agent](refilling-after-a-surge.md)
+- [Tickets: every call is safe late, and twice](tickets.md)
 - [Typed causes of ends, and one capability level](typed-ends.md)
 - [Images run as their own users](user-namespaces.md)
 - [What lent pods assume of Kubernetes and containerd](what-lent-pods-assume-of-kubernetes.md)
+- [What the fixes of 0.5.0 cost on hot paths](what-the-fixes-of-0.5.0-cost.md)
 - [Zones of brokers and nodes](zones-of-nodes.md)
-- [Figures of 0.2.0 and 0.3.0](figures-before-0.4.0.md)
-- [Fewer needless kills](fewer-needless-kills.md)
-- [Checking 0.4.0 from outside](checking-0.4.0-from-outside.md)

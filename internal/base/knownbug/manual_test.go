@@ -29,9 +29,11 @@ func TestTheManualListsJustTheBugsThatTestsShow(t *testing.T) {
 		return nil
 	})
 	const row = "(?m)^\\| `([a-z0-9-]+)` \\|"
-	listed := append(ids(row, "docs/known-issues.md"), ids(row, "docs/promises.md")...)
-	slices.Sort(listed)
-	if slices.Sort(shown); !slices.Equal(slices.Compact(shown), listed) {
-		t.Errorf("tests show\n%v\nand the manual lists\n%v", slices.Compact(shown), listed)
+	slices.Sort(shown)
+	shown = slices.Compact(shown)
+	for _, page := range []string{"docs/known-issues.md", "README.md"} {
+		if listed := slices.Sorted(slices.Values(ids(row, page))); !slices.Equal(shown, listed) {
+			t.Errorf("tests show\n%v\nand %s lists\n%v", shown, page, listed)
+		}
 	}
 }

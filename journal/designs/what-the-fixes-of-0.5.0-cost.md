@@ -1,0 +1,14 @@
+# What the fixes of 0.5.0 cost on hot paths
+
+0.4.0 and the fixes ran in turn, three times each, on an otherwise idle virtual machine with 32 cores of an AMD EPYC. Nothing was tuned. Each cell has all three runs.
+
+| Benchmark | What the fixes add | 0.4.0 | With them |
+| --- | --- | --- | --- |
+| `DurableQueue`, thousands of tasks a second | A walk for unknown fields | 56, 100, 95 | 69, 101, 71 |
+| The broker's `Renewal`, µs | | 1.37, 0.96, 1.07 | 1.33, 1.01, 0.97 |
+| Its `ShrinkToFeed`, µs | One more check in the ledger | 1.73, 1.06, 1.60 | 2.18, 1.29, 1.32 |
+| Its `Container`, µs | The same | 5.5, 5.3, 6.4 | 7.0, 5.5, 6.3 |
+| `Start/host`, ms | One more folder | 20, 20, 23 | 31, 21, 23 |
+| `Start/private`, ms | The same | 33, 28, 34 | 35, 27, 35 |
+
+All ranges overlap, so these runs show no cost. They can't rule one out either: the queue's median is a quarter lower.

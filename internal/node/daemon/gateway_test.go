@@ -234,3 +234,25 @@ func TestTheGatewaysMemoryGoesWithTheLastOfBatch(t *testing.T) {
 	c.visit("next", "miss,tcp,"+farV4+":7009")
 	c.expectEnd("next", container.Exited, 0)
 }
+
+func TestAnAgentThatSharesTheNodesNetworkStillLooksAfterThePrivateOnesThatItAdopts(t *testing.T) {
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	w.serveSlowly(":7000")
+	w.onFarMachine(func() { serveEcho("tcp", ":7001") })
+	c := newCluster(t, 2)
+	c.launch()
+	c.visit("sender", "upload,tcp,"+farV4+":7000", "await,"+c.File("dead"), "reach,tcp,"+farV4+":7001")
+	c.hear("sender", "waiting")
+	c.stop(syscall.SIGTERM)
+	c.command = append(c.command, "--network=host")
+	c.launch()
+	c.killGateways()
+	c.Signal("dead")
+	c.hear("sender", "done")
+	if end := c.end("sender"); end.Reason != container.NodeFault || !strings.Contains(end.Detail, "gateway died") {
+		t.Errorf("it ended as %+v", end)
+	}
+}

@@ -80,7 +80,11 @@ func (s *Settings) kubelet(scope linux.Scope, log *slog.Logger, readOnly bool) (
 // besidePods keeps containers from the pods that a source finds, and lets them ask those pods' nameservers.
 func (s *Settings) besidePods(containers *exec.Options, pods *kubelet.Source) {
 	containers.ClusterDNS = pods.ClusterDNS
-	if private, ok := containers.Network.(*network.Private); ok {
+	private, ok := containers.Network.(*network.Private)
+	if shared, isHost := containers.NodeNetwork.(network.Host); isHost {
+		private, ok = shared.Private, true
+	}
+	if ok {
 		if private.ClusterDNS = pods.ClusterDNS; !s.LocalPods {
 			private.SparePods = pods.Present
 		}

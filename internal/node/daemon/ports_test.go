@@ -128,3 +128,61 @@ func TestAPortOnOtherKindsOfNode(t *testing.T) {
 	c.launch()
 	w.echoFromFar(c.serveOnPort("sharer", nodeV6, "serve,echo", "await,"+c.File("never")))
 }
+
+func TestAPortIsNeverFreeBetweenTwoGateways(t *testing.T) {
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	c := newCluster(t, 2)
+	c.launch()
+	address := c.serveOnPort("server", nodeV4, "serve,echo", "await,"+c.File("never"))
+	w.echoFromFar(address)
+	gateway := sure(proc.Open(c.gateways()[0]))
+	defer gateway.Close()
+	gateway.Signal(syscall.SIGKILL)
+	gateway.Wait()
+	if service, err := net.Listen("tcp", address); err == nil {
+		t.Error("a service could take the port: ", service.Close())
+	}
+	linuxtest.Eventually(t, "it is reached again", func() bool { return dialAndEcho(address, 1<<10) == nil })
+}
+
+func TestATaskWhosePortWasTakenHasItsNetworkAndThenThePortAgain(t *testing.T) {
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	w.onFarMachine(func() { serveEcho("tcp", ":7000") })
+	c := newCluster(t, 2)
+	c.launch()
+	address := c.serveOnPort("server", nodeV4, "serve,echo", "await,"+c.File("taken"), "reach,tcp,"+farV4+":7000", "await,"+c.File("never"))
+	gateway := sure(proc.Open(c.gateways()[0]))
+	defer gateway.Close()
+	c.stop(syscall.SIGKILL)
+	gateway.Signal(syscall.SIGKILL)
+	var service net.Listener
+	linuxtest.Eventually(t, "a service has the port", func() bool {
+		service, _ = net.Listen("tcp", address)
+		return service != nil
+	})
+	c.launch()
+	c.Signal("taken")
+	c.hear("server", "waiting for never")
+	_ = service.Close()
+	linuxtest.Eventually(t, "it is reached again", func() bool { return dialAndEcho(address, 1<<10) == nil })
+}
+
+func TestAPortOnTheNodesOwnNetworkIsNoneThatACallCouldTake(t *testing.T) {
+	w := inWorlds(t, "host")
+	if w == nil {
+		return
+	}
+	w.sh("echo 32768 60999 >/proc/sys/net/ipv4/ip_local_port_range")
+	c := newCluster(t, 2)
+	c.launch()
+	address := c.serveOnPort("server", nodeV4, "serve,echo", "await,"+c.File("never"))
+	if w.echoFromFar(address); netip.MustParseAddrPort(address).Port() <= 60999 {
+		t.Errorf("%s has an ephemeral port", address)
+	}
+}

@@ -190,10 +190,10 @@ func (s *Settings) hostConfig() (cfg linux.Config, err error) {
 	if cfg.Containers.Visible, err = s.visible(); err != nil {
 		return cfg, fmt.Errorf("--visible: %w", err)
 	}
-	ports := network.NodePorts{Brokers: s.Brokers}
-	cfg.Containers.Ports = ports
-	if s.Network != "host" {
-		private := &network.Private{Ports: ports, NoVeth: s.Network == "tun"}
+	private := &network.Private{Ports: network.NodePorts{Brokers: s.Brokers}, NoVeth: s.Network == "tun"}
+	if shared := (network.Host{Private: private}); s.Network == "host" {
+		cfg.Containers.NodeNetwork, cfg.Containers.Ports = shared, shared
+	} else {
 		cfg.Containers.Network, cfg.Containers.Ports = private, private
 	}
 	if store, err := s.Open(); err != nil {

@@ -22,7 +22,8 @@ import (
 // The node's kernel completes a connection before the gateway hears of it. A caller would then take a container that has yet to listen
 // for one that is ready. So callers get no answer, and send their SYNs again, until the container has answered a knock.
 type entrance struct {
-	listener *net.TCPListener
+	listener *net.TCPListener // Nil while something else has the port.
+	address  netip.AddrPort
 	knock    socket
 	open     atomic.Bool
 	shut     chan struct{} // Has a value once open has become false.
@@ -47,21 +48,47 @@ func attachFilter(fd int, program []unix.SockFilter) error {
 }
 
 // addEntrances comes before any packet is read. The ports close when the container exits.
-func (r *relay) addEntrances(ps ports) {
-	for _, p := range ps {
-		listener, err := net.FileListener(p.listener)
-		context.AfterFunc(r.alive, ports{p}.close)
-		if err != nil {
-			continue // This process has too many files, and callers go unanswered.
-		}
-		context.AfterFunc(r.alive, func() { _ = listener.Close() })
-		address := addressOf(listener.Addr())
+func (r *relay) addEntrances(ps ports, taken []netip.AddrPort) {
+	add := func(address netip.AddrPort, listener *net.TCPListener) {
 		f := familyOf(address.Addr())
 		r.entrances = append(r.entrances, &entrance{
-			listener: listener.(*net.TCPListener), shut: make(chan struct{}, 1),
+			address: address, listener: listener, shut: make(chan struct{}, 1),
 			knock: socket{own: netip.AddrPortFrom(f.own, address.Port()), far: netip.AddrPortFrom(f.router, 1)},
 		})
 	}
+	for _, p := range ps {
+		if listener := r.listenAt(p); listener != nil {
+			add(addressOf(listener.Addr()), listener)
+		}
+	}
+	for _, address := range taken {
+		add(address, nil)
+	}
+}
+
+// listenAt returns nil if this process has too many files. Callers then go unanswered.
+func (r *relay) listenAt(p port) *net.TCPListener {
+	listener, err := net.FileListener(p.listener)
+	context.AfterFunc(r.alive, ports{p}.close)
+	if err != nil {
+		return nil
+	}
+	context.AfterFunc(r.alive, func() { _ = listener.Close() })
+	return listener.(*net.TCPListener)
+}
+
+// attend serves a port, from when it is free until the container has exited.
+func (r *relay) attend(e *entrance) {
+	for e.listener == nil {
+		if mono.Sleep(r.alive, mendEvery) != nil {
+			return
+		}
+		if p, err := openPort(e.address); err == nil {
+			e.listener = r.listenAt(p)
+		}
+	}
+	go r.guard(e)
+	r.accept(e)
 }
 
 // noteAnswer takes any segment from the container.

@@ -4,6 +4,7 @@ package network
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -34,6 +35,7 @@ const (
 type nodeLimits struct {
 	readAt     time.Time
 	ports      []uint16 // The top quarter of the ephemeral ones.
+	lasting    []uint16 // Those above the ephemeral ones, or else just below. With none at all, they are ports.
 	flowTable  int      // The size of the smallest table that keeps each flow for a while after its end.
 	neighbours int
 }
@@ -75,11 +77,22 @@ func limitsFrom(sysctl func(name string) string) *nodeLimits {
 	for port := last - (last-first)/4; port <= last; port++ {
 		l.ports = append(l.ports, uint16(port))
 	}
+	const fewestLasting, firstUnprivileged = 1024, 1024
+	for port := last + 1; port <= math.MaxUint16; port++ {
+		l.lasting = append(l.lasting, uint16(port))
+	}
+	for port := first - 1; port >= firstUnprivileged && len(l.lasting) < fewestLasting; port-- {
+		l.lasting = append(l.lasting, uint16(port))
+	}
 	for reserved := range strings.SplitSeq(sysctl("net/ipv4/ip_local_reserved_ports"), ",") {
 		low, high, _ := strings.Cut(reserved, "-")
 		first := number(low, 0)
 		last := number(high, first)
-		l.ports = slices.DeleteFunc(l.ports, func(port uint16) bool { return int(port) >= first && int(port) <= last })
+		isReserved := func(port uint16) bool { return int(port) >= first && int(port) <= last }
+		l.ports, l.lasting = slices.DeleteFunc(l.ports, isReserved), slices.DeleteFunc(l.lasting, isReserved)
+	}
+	if len(l.lasting) == 0 {
+		l.lasting = l.ports
 	}
 	return l
 }
@@ -92,13 +105,17 @@ var (
 // nextPort goes around batch's TCP ports, so that each rests for as long as it can. A UDP port is random, which a look-up relies on
 // against forged answers. If all are reserved, the choice is the kernel's.
 func (l *nodeLimits) nextPort(protocol string) int {
-	switch {
-	case len(l.ports) == 0:
-		return 0
-	case protocol == "udp":
+	if protocol == "udp" && len(l.ports) > 0 {
 		return int(l.ports[rand.N(len(l.ports))])
 	}
-	return int(l.ports[(firstPort+portsTried.Add(1))%uint64(len(l.ports))])
+	return nextOf(l.ports)
+}
+
+func nextOf(ports []uint16) int {
+	if len(ports) == 0 {
+		return 0
+	}
+	return int(ports[(firstPort+portsTried.Add(1))%uint64(len(ports))])
 }
 
 // budget keeps one gateway within its [nodeLimits].

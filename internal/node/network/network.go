@@ -20,6 +20,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strconv"
@@ -74,7 +75,7 @@ type Private struct {
 
 	mu       sync.Mutex
 	guests   map[string]*guest // By the path of its report.
-	reserved map[string]ports  // Likewise, from Reserve until Enclose.
+	reserved map[string]ports  // Likewise, until the container has exited. So no port is free between two gateways.
 }
 
 // guest is a container.
@@ -150,7 +151,7 @@ func (n *Private) warnIfSlow(err error) {
 
 // Reserve implements exec.Ports.
 func (n *Private) Reserve(path string, names []string) (map[string]string, error) {
-	opened, err := n.Ports.open(len(names))
+	opened, err := n.Ports.open(len(names), limits().ports)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.reserved[path] = opened
@@ -162,6 +163,12 @@ func (n *Private) takeReserved(path string) ports {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	defer delete(n.reserved, path)
+	return n.reserved[path]
+}
+
+func (n *Private) reservedFor(path string) ports {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	return n.reserved[path]
 }
 
@@ -178,8 +185,7 @@ func (n *Private) Enclose(path string, start func() (*proc.Process, error)) (wai
 	}
 	defer to.Close()
 	to.set(stateAt, byte(quiet))
-	published := n.takeReserved(path)
-	defer published.close()
+	published := n.reservedFor(path)
 	if err := published.record(path); err != nil {
 		return nil, err
 	}
@@ -187,7 +193,7 @@ func (n *Private) Enclose(path string, start func() (*proc.Process, error)) (wai
 	if err != nil {
 		return nil, err
 	}
-	if n.hand(gateway, devices{ns.tun, ns.veth, published}, waiter, to, func() { n.spares.giveBack(ns, waiter) }) != nil {
+	if n.hand(gateway, devices{tun: ns.tun, veth: ns.veth, ports: published}, waiter, to, func() { n.spares.giveBack(ns, waiter) }) != nil {
 		gateway = nil // So mend tries again.
 	}
 	n.mu.Lock()
@@ -206,6 +212,7 @@ func (n *Private) Adopt(path string, waiter *proc.Process) {
 // AwaitDelivery implements exec.Network.
 func (n *Private) AwaitDelivery(ctx context.Context, path string) error {
 	n.Adopt(path, nil) // It can no longer be mended, but its gateway must not be dismissed.
+	n.takeReserved(path).close()
 	f, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) { // It shares the node's network.
 		return nil
@@ -300,6 +307,8 @@ func (n *Private) reconnect(path string, waiter *proc.Process) *gatewayProcess {
 	if inside(func() (err error) { tun, err = openTun(); return err }) != nil {
 		return nil // An earlier agent's gateway has it, or it has ended.
 	}
+	held := n.reservedFor(path)
+	held.shut()
 	closeTun := func() { _ = unix.Close(tun) }
 	defer func() { closeTun() }()
 	to, err := claimReport(path)
@@ -327,9 +336,11 @@ func (n *Private) reconnect(path string, waiter *proc.Process) *gatewayProcess {
 	if err != nil {
 		return nil
 	}
-	again := devices{tun: tun}
-	again.ports, err = reopenPorts(path)
-	defer again.ports.close()
+	again := devices{tun: tun, ports: held}
+	if held == nil { // An earlier agent opened them, if it has any.
+		again.ports, again.taken, err = reopenPorts(path)
+		defer again.ports.close()
+	}
 	if err != nil || to.Truncate(reportSize) != nil || inside(func() error { again.veth = n.attach(); return nil }) != nil {
 		return nil
 	}
@@ -348,6 +359,7 @@ func (n *Private) reconnect(path string, waiter *proc.Process) *gatewayProcess {
 type devices struct {
 	tun, veth int // A file, and the index of a link in the hub.
 	ports     ports
+	taken     []netip.AddrPort // More of its ports, which the gateway opens once they are free.
 }
 
 // hand gives the gateway a container. It never waits long for one that is starved.
@@ -371,15 +383,16 @@ func (n *Private) hand(g *gatewayProcess, own devices, waiter *proc.Process, to 
 	if n.ClusterDNS != nil {
 		may.ClusterDNS = n.ClusterDNS().Servers()
 	}
-	message, err := json.Marshal(handover{may, own.veth})
+	message, err := json.Marshal(handover{may, own.veth, own.taken})
 	if err != nil {
 		return err
 	}
 	return waiter.Use(func(pidfd int) error {
 		_ = g.conn.SetWriteDeadline(time.Now().Add(mendEvery))
-		files := append([]int{own.tun, pidfd, int(done.Fd()), int(to.Fd())}, own.ports.fds()...)
-		_, _, err := g.conn.WriteMsgUnix(message, unix.UnixRights(files...), nil)
-		return err
+		return own.ports.useFDs([]int{own.tun, pidfd, int(done.Fd()), int(to.Fd())}, func(files []int) error {
+			_, _, err := g.conn.WriteMsgUnix(message, unix.UnixRights(files...), nil)
+			return err
+		})
 	})
 }
 

@@ -22,17 +22,10 @@ import (
 	"sublet.example/sublet/internal/node/sandbox"
 )
 
-// NodePorts chooses the ports of containers that share the node's network, and implements exec.Ports.
+// NodePorts chooses the ports on the node at which containers are reached.
 type NodePorts struct {
 	// Brokers are HOST:PORT. Other nodes reach this one at the address from which it reaches those.
 	Brokers []string
-}
-
-// Reserve implements exec.Ports. The ports are free now, and the container binds them itself.
-func (n NodePorts) Reserve(_ string, names []string) (map[string]string, error) {
-	reserved, err := n.open(len(names))
-	defer reserved.close()
-	return reserved.variables(names), err
 }
 
 // port is one on the node that leads to a container's of the same number.
@@ -52,14 +45,19 @@ func (ps ports) close() {
 	}
 }
 
-func (ps ports) fds() (fds []int) {
-	for _, p := range ps {
-		fds = append(fds, int(p.listener.Fd()), int(p.marker.Fd()))
+// useFDs calls use with some descriptors and then the ports', which stay open meanwhile.
+func (ps ports) useFDs(fds []int, use func([]int) error) error {
+	if len(ps) == 0 {
+		return use(fds)
 	}
-	return fds
+	listener, _ := ps[0].listener.SyscallConn() // Only a nil file fails.
+	marker, _ := ps[0].marker.SyscallConn()
+	return control(listener, func(first int) error {
+		return control(marker, func(second int) error { return ps[1:].useFDs(append(fds, first, second), use) })
+	})
 }
 
-// portsOf is the gateway's side of [ports.fds].
+// portsOf is the gateway's side of [ports.useFDs].
 func portsOf(files []*os.File) (ps ports) {
 	for ; len(files) >= filesOfPort; files = files[filesOfPort:] {
 		ps = append(ps, port{listener: files[0], marker: files[1]})
@@ -78,17 +76,16 @@ func (ps ports) variables(names []string) map[string]string {
 }
 
 // open returns none after an error.
-func (n NodePorts) open(count int) (opened ports, _ error) {
+func (n NodePorts) open(count int, from []uint16) (opened ports, _ error) {
 	host, err := n.host()
 	if err != nil {
 		return nil, err
 	}
-	l := limits()
 	for tries := 0; len(opened) < count; tries++ {
-		p, err := openPort(netip.AddrPortFrom(host, uint16(l.nextPort("tcp"))))
+		p, err := openPort(netip.AddrPortFrom(host, uint16(nextOf(from))))
 		if err == nil {
 			opened = append(opened, p)
-		} else if !errors.Is(err, unix.EADDRINUSE) || tries >= len(l.ports) {
+		} else if !errors.Is(err, unix.EADDRINUSE) || tries >= len(from) {
 			opened.close()
 			return nil, sandbox.NodeFault(fmt.Errorf("opening a port: %w", err))
 		}
@@ -189,23 +186,31 @@ func (ps ports) record(reportPath string) error {
 	return os.WriteFile(reportPath+portsSuffix, text, 0o600)
 }
 
-// reopenPorts returns none after an error.
-func reopenPorts(reportPath string) (opened ports, _ error) {
+// reopenPorts also returns those that something else has for now.
+func reopenPorts(reportPath string) (opened ports, taken []netip.AddrPort, _ error) {
 	text, err := os.ReadFile(reportPath + portsSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, nil, nil
 	}
 	var addresses []netip.AddrPort
 	if err := errors.Join(err, json.Unmarshal(text, &addresses)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, address := range addresses {
-		p, err := openPort(address)
-		if err != nil {
-			opened.close()
-			return nil, err
+		if p, err := openPort(address); err == nil {
+			opened = append(opened, p)
+		} else {
+			taken = append(taken, address)
 		}
-		opened = append(opened, p)
 	}
-	return opened, nil
+	return opened, taken, nil
+}
+
+// shut has callers wait, as they do before a container listens.
+func (ps ports) shut() {
+	for _, p := range ps {
+		if raw, err := p.listener.SyscallConn(); err == nil {
+			_ = holdCallers(raw) // It fails only once it is closed.
+		}
+	}
 }

@@ -41,6 +41,8 @@ type Options struct {
 
 	Network Network // Nil means that containers share the node's.
 	Ports   Ports   // Nil refuses a spec that has any.
+	// NodeNetwork serves where Network is nil. It encloses nothing, but looks after what an earlier agent enclosed. It may be nil.
+	NodeNetwork Network
 	// ClusterDNS returns what the machine's kubelet gives its pods. It may be nil.
 	ClusterDNS func() clusterdns.Settings
 	Store      output.Store // Nil means that output stays on the node, and that there are no checkpoints.
@@ -177,7 +179,7 @@ func Open(cfg Config) (*Driver, error) {
 		return nil, err
 	}
 	d := &Driver{
-		at: cfg.Layout, cfg: cfg, logs: logs, oom: oom, network: cmp.Or[Network](cfg.Network, nodeNetwork{}),
+		at: cfg.Layout, cfg: cfg, logs: logs, oom: oom, network: cmp.Or[Network](cfg.Network, cfg.NodeNetwork, nodeNetwork{}),
 		launcher: sandbox.Launcher{Program: cfg.Launcher}, byID: map[container.ID]*instance{}, live: liveSet{tasks: map[*task]*cgroup.OOMWatch{}},
 		starts: make(turnstile, atOnce), removals: make(turnstile, atOnce), suspect: make(chan struct{}, 1),
 	}

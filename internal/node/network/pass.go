@@ -42,6 +42,7 @@ func (r *relay) pass(ctx context.Context, own *seat, outer *net.TCPConn, join fu
 		r.flows.remove(flow)
 	})}
 	defer context.AfterFunc(ctx, p.reset)()
+	passKeepAlives(open, outer, inner)
 	downloading, downloaded := context.WithCancel(open)
 	var sending sync.WaitGroup
 	sending.Go(func() { p.up(open, downloading) })

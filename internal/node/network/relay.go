@@ -44,6 +44,7 @@ type relay struct {
 	allowance allowance
 	udpFlows  udpFlows
 	entrances []*entrance
+	muted     sync.Map // That *atomic.Bool of each stackConn, by its socket.
 
 	stacked sync.Once    // Guards the rest.
 	stack   *stack.Stack // Nil until it is needed.
@@ -80,7 +81,9 @@ func (r *relay) deliver(packet []byte) {
 		protocol = ipv6.ProtocolNumber
 	}
 	if s, segment := parseSegment(packet); segment != nil {
-		r.noteAnswer(s, segment)
+		if r.noteAnswer(s, segment); r.mutes(s, segment) {
+			return
+		}
 	}
 	r.stacked.Do(r.makeStack)
 	p := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"net/netip"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -19,22 +20,22 @@ import (
 
 // stackCall is a [call] that came by the tun device.
 type stackCall struct {
-	alive   context.Context
+	relay   *relay
 	request *tcp.ForwarderRequest
 }
 
 func (r *relay) takeRequest(request *tcp.ForwarderRequest) {
-	r.connect(callID{socket: socketOf(request.ID())}, stackCall{r.alive, request})
+	r.connect(callID{socket: socketOf(request.ID())}, stackCall{r, request})
 }
 
 func (c stackCall) answer(context.Context) (innerConn, error) {
-	queue := new(waiter.Queue)
+	s, queue := socketOf(c.request.ID()), new(waiter.Queue)
 	endpoint, failure := c.request.CreateEndpoint(queue)
 	if failure != nil {
 		return nil, errors.New(failure.String())
 	}
 	c.request.Complete(false)
-	return stackConn{gonet.NewTCPConn(queue, endpoint), endpoint, queue, c.alive}, nil
+	return c.relay.newStackConn(s, queue, endpoint), nil
 }
 
 func (c stackCall) decline(reset bool) { c.request.Complete(reset) }
@@ -71,19 +72,26 @@ func (r *relay) dialByStack(ctx context.Context, s socket) (innerConn, error) {
 		endpoint.Close()
 		return nil, errors.New(failure.String())
 	}
-	return stackConn{gonet.NewTCPConn(queue, endpoint), endpoint, queue, r.alive}, nil
+	return r.newStackConn(s, queue, endpoint), nil
 }
 
 // stackConn is an [innerConn] in gVisor's stack.
 type stackConn struct {
 	conn     *gonet.TCPConn
 	endpoint tcpip.Endpoint
-	events   *waiter.Queue
-	alive    context.Context // Ends when the container has exited.
+	relay    *relay
+	socket   socket
+	muted    *atomic.Bool
+}
+
+func (r *relay) newStackConn(s socket, queue *waiter.Queue, endpoint tcpip.Endpoint) stackConn {
+	c := stackConn{gonet.NewTCPConn(queue, endpoint), endpoint, r, s, new(atomic.Bool)}
+	r.muted.Store(s, c.muted)
+	return c
 }
 
 func (c stackConn) upload(f *flow, to *egress.Writer) (int64, error) {
-	defer context.AfterFunc(c.alive, c.keepAsking)()
+	defer context.AfterFunc(c.relay.alive, c.keepAsking)()
 	sent, err := f.buffers.copy(to, c.conn)
 	if err == nil && c.wasReset() && !f.endsAfter(sent) { // See [checkEnd].
 		err = unix.ECONNRESET
@@ -128,7 +136,11 @@ func (c stackConn) resize(bytes int) {
 }
 
 func (c stackConn) abort() { c.endpoint.Abort() }
-func (c stackConn) close() { _ = c.conn.Close() }
+
+func (c stackConn) close() {
+	c.relay.muted.CompareAndDelete(c.socket, c.muted)
+	_ = c.conn.Close()
+}
 
 // keepAsking also makes up for a reset that was lost. That is sent only once, and
 // an exit may send more at once than the device holds.

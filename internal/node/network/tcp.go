@@ -47,6 +47,10 @@ type innerConn interface {
 	gone() bool
 	// keepAsking finds out when the container's kernel has forgotten its end.
 	keepAsking()
+	// segments counts those that the container has sent.
+	segments() uint64
+	// mute has it ignore those that bring nothing, or heed them again.
+	mute(on bool)
 	abort()
 	close()
 }

@@ -20,7 +20,11 @@ import (
 )
 
 // How long a flow may be silent.
-const udpIdle, dnsIdle = 2 * time.Minute, 5 * time.Second
+const (
+	udpIdle      = 2 * time.Minute
+	dnsIdle      = 35 * time.Second       // A resolv.conf can ask for a timeout of 30 s.
+	answeredIdle = 100 * time.Millisecond // A look-up that has all of its answers.
+)
 
 // udpFlows are a container's. The zero value is ready for use.
 type udpFlows struct {
@@ -82,7 +86,7 @@ func (r *relay) associate(request *udp.ForwarderRequest) bool {
 		}
 		r.udpFlows.touch(flow)
 		if answered := unanswered.Add(queries) == 0; answered && to.Port() == dnsPort { // Each look-up takes a new port.
-			timer.Reset(idle / 50)
+			timer.Reset(answeredIdle)
 		} else {
 			timer.Reset(idle)
 		}

@@ -1,0 +1,104 @@
+//go:build linux
+
+package network
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+
+	"sublet.example/sublet/internal/base/egress"
+)
+
+// keepAlive passes on a container's keep-alives, which the gateway's end of its connection answers unasked. The destination is
+// probed only when the container has probed. While the destination does not answer, the container gets no answer either, so its
+// own settings say when to give up.
+type keepAlive struct {
+	open  context.Context
+	outer *net.TCPConn
+	inner innerConn
+
+	heard         uint64 // As of the last look.
+	asking, muted bool
+}
+
+const (
+	// probeEvery is the least that Linux takes.
+	probeEvery = time.Second
+	// newsFlags are those that make a segment with no data more than a probe or an acknowledgement.
+	newsFlags = header.TCPFlagSyn | header.TCPFlagFin | header.TCPFlagRst
+)
+
+func passKeepAlives(open context.Context, outer *net.TCPConn, inner innerConn) {
+	_ = outer.SetKeepAlive(false) // Package net has turned it on. These calls fail only once it is closed.
+	time.AfterFunc(probeEvery, (&keepAlive{open: open, outer: outer, inner: inner, heard: inner.segments()}).look)
+}
+
+func (k *keepAlive) look() {
+	info, err := egress.Info(k.outer)
+	if err != nil || k.open.Err() != nil {
+		return
+	}
+	heard, silent := k.inner.segments(), time.Duration(info.Last_ack_recv)*time.Millisecond >= probeEvery
+	asking := heard != k.heard && silent || info.Probes > 0
+	if asking || k.asking {
+		pause := probeEvery * time.Duration(max(1, info.Probes/2)) // So its probes last for over an hour.
+		_ = k.outer.SetKeepAliveConfig(net.KeepAliveConfig{Enable: asking, Idle: probeEvery, Interval: pause, Count: mostProbes})
+	}
+	muted := info.Probes > 1 // The last may be on its way.
+	if muted != k.muted {
+		k.inner.mute(muted)
+	}
+	k.heard, k.asking, k.muted = heard, asking, muted
+	time.AfterFunc(probeEvery, k.look)
+}
+
+func (c vethConn) segments() uint64 {
+	info, err := egress.Info(c.conn)
+	if err != nil {
+		return 0
+	}
+	return uint64(info.Segs_in)
+}
+
+func (c vethConn) mute(on bool) {
+	if !on {
+		_ = setOption(c.conn, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+		return
+	}
+	raw, _ := c.conn.SyscallConn() // Only a nil connection fails.
+	_ = control(raw, func(fd int) error {
+		return attachFilter(fd, []unix.SockFilter{
+			{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: header.TCPDataOffset},
+			{Code: unix.BPF_ALU | unix.BPF_RSH, K: 4},
+			{Code: unix.BPF_ALU | unix.BPF_LSH, K: 2},
+			{Code: unix.BPF_MISC | unix.BPF_TAX}, // The length of the header.
+			{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
+			{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_X, Jt: 2},
+			{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: header.TCPFlagsOffset},
+			{Code: unix.BPF_JMP | unix.BPF_JSET, K: uint32(newsFlags), Jf: 1},
+			{Code: unix.BPF_RET, K: ^uint32(0)},
+			{Code: unix.BPF_RET},
+		})
+	})
+}
+
+func (c stackConn) segments() uint64 {
+	return c.endpoint.Stats().(*tcp.Stats).SegmentsReceived.Value()
+}
+
+func (c stackConn) mute(on bool) { c.muted.Store(on) }
+
+// mutes reports whether a segment that came by the tun device must be dropped.
+func (r *relay) mutes(s socket, segment header.TCP) bool {
+	if len(segment.Payload()) > 0 || segment.Flags().Intersects(newsFlags) {
+		return false
+	}
+	muted, known := r.muted.Load(s)
+	return known && muted.(*atomic.Bool).Load()
+}

@@ -208,6 +208,8 @@ func visitorMain(steps []string) int {
 			if conn, _ = net.DialTimeout(network, address, time.Second); conn != nil {
 				_, _ = conn.Write([]byte("hello\n"))
 			}
+		case "timeout":
+			err = awaitTimeout(conn.(*net.TCPConn))
 		case "again":
 			err = echo()
 		case "send":

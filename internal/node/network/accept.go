@@ -23,7 +23,7 @@ import (
 // for one that is ready. So callers get no answer, and send their SYNs again, until the container has answered a knock.
 type entrance struct {
 	listener *net.TCPListener // Nil while something else has the port.
-	address  netip.AddrPort
+	port     port
 	knock    socket
 	open     atomic.Bool
 	shut     chan struct{} // Has a value once open has become false.
@@ -48,45 +48,30 @@ func attachFilter(fd int, program []unix.SockFilter) error {
 }
 
 // addEntrances comes before any packet is read. The ports close when the container exits.
-func (r *relay) addEntrances(ps ports, taken []netip.AddrPort) {
-	add := func(address netip.AddrPort, listener *net.TCPListener) {
-		f := familyOf(address.Addr())
+func (r *relay) addEntrances(ps ports) {
+	context.AfterFunc(r.alive, ps.close)
+	for _, p := range ps {
+		f := familyOf(p.address.Addr())
 		r.entrances = append(r.entrances, &entrance{
-			address: address, listener: listener, shut: make(chan struct{}, 1),
-			knock: socket{own: netip.AddrPortFrom(f.own, address.Port()), far: netip.AddrPortFrom(f.router, 1)},
+			port: p, shut: make(chan struct{}, 1),
+			knock: socket{own: netip.AddrPortFrom(f.own, p.address.Port()), far: netip.AddrPortFrom(f.router, 1)},
 		})
 	}
-	for _, p := range ps {
-		if listener := r.listenAt(p); listener != nil {
-			add(addressOf(listener.Addr()), listener)
-		}
-	}
-	for _, address := range taken {
-		add(address, nil)
-	}
-}
-
-// listenAt returns nil if this process has too many files. Callers then go unanswered.
-func (r *relay) listenAt(p port) *net.TCPListener {
-	listener, err := net.FileListener(p.listener)
-	context.AfterFunc(r.alive, ports{p}.close)
-	if err != nil {
-		return nil
-	}
-	context.AfterFunc(r.alive, func() { _ = listener.Close() })
-	return listener.(*net.TCPListener)
 }
 
 // attend serves a port, from when it is free until the container has exited.
 func (r *relay) attend(e *entrance) {
-	for e.listener == nil {
+	for e.port.bind() != nil {
 		if mono.Sleep(r.alive, mendEvery) != nil {
 			return
 		}
-		if p, err := openPort(e.address); err == nil {
-			e.listener = r.listenAt(p)
-		}
 	}
+	listener, err := net.FileListener(e.port.listener)
+	if err != nil {
+		return // This process has too many files, and callers go unanswered.
+	}
+	context.AfterFunc(r.alive, func() { _ = listener.Close() })
+	e.listener = listener.(*net.TCPListener)
 	go r.guard(e)
 	r.accept(e)
 }

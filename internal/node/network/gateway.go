@@ -45,8 +45,8 @@ const (
 // handover is what an agent says of a container, beside its files.
 type handover struct {
 	reach
-	Veth  int              // The index of the hub's end of its pair, or noLink.
-	Taken []netip.AddrPort // Its ports that could not be opened yet.
+	Veth  int // The index of the hub's end of its pair, or noLink.
+	Ports []netip.AddrPort
 }
 
 // longestHandover is more bytes than one takes as JSON.
@@ -99,7 +99,7 @@ func runGateway(user, group string, hasHub bool) error {
 			containers.Go(func() {
 				r := &relay{tun: files[0], hub: hub, veth: said.Veth, dialer: newDialer(said.reach, shared)}
 				r.flows.report, r.flows.tallies = report{files[3]}, said.Veth != noLink
-				if r.serve(proc.FromPidfd(files[1]), portsOf(files[handedFiles:]), said.Taken) {
+				if r.serve(proc.FromPidfd(files[1]), portsOf(files[handedFiles:], said.Ports)) {
 					freeMemorySoon()
 				}
 				_, _ = files[2].Close(), files[3].Close()
@@ -131,12 +131,12 @@ func receive(conn *net.UnixConn) (files []*os.File, said handover, err error) {
 }
 
 // serve passes on one container's traffic until it has ended. Most never send any, and then cost only two goroutines.
-func (r *relay) serve(waiter *proc.Process, published ports, taken []netip.AddrPort) (sentAny bool) {
+func (r *relay) serve(waiter *proc.Process, published ports) (sentAny bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	alive, exited := context.WithCancel(ctx)
 	r.ctx, r.alive = ctx, alive
-	r.addEntrances(published, taken)
+	r.addEntrances(published)
 	if r.veth != noLink {
 		r.hub.relays.Store(r.veth, r)
 		defer r.hub.relays.CompareAndDelete(r.veth, r)

@@ -4,6 +4,7 @@ package network
 
 import (
 	"context"
+	"math"
 	"net"
 	"sync/atomic"
 	"time"
@@ -19,9 +20,10 @@ import (
 // probed only when the container has probed. While the destination does not answer, the container gets no answer either, so its
 // own settings say when to give up.
 type keepAlive struct {
-	open  context.Context
-	outer *net.TCPConn
-	inner innerConn
+	open    context.Context
+	outer   *net.TCPConn
+	inner   innerConn
+	mayMute func() bool
 
 	heard         uint64 // As of the last look.
 	asking, muted bool
@@ -34,9 +36,9 @@ const (
 	newsFlags = header.TCPFlagSyn | header.TCPFlagFin | header.TCPFlagRst
 )
 
-func passKeepAlives(open context.Context, outer *net.TCPConn, inner innerConn) {
+func passKeepAlives(open context.Context, outer *net.TCPConn, inner innerConn, mayMute func() bool) {
 	_ = outer.SetKeepAlive(false) // Package net has turned it on. These calls fail only once it is closed.
-	time.AfterFunc(probeEvery, (&keepAlive{open: open, outer: outer, inner: inner, heard: inner.segments()}).look)
+	time.AfterFunc(probeEvery, (&keepAlive{open: open, outer: outer, inner: inner, mayMute: mayMute, heard: inner.segments()}).look)
 }
 
 func (k *keepAlive) look() {
@@ -45,12 +47,12 @@ func (k *keepAlive) look() {
 		return
 	}
 	heard, silent := k.inner.segments(), time.Duration(info.Last_ack_recv)*time.Millisecond >= probeEvery
-	asking := heard != k.heard && silent || info.Probes > 0
+	asking := heard != k.heard && silent || k.asking && info.Probes > 0
 	if asking || k.asking {
 		pause := probeEvery * time.Duration(max(1, info.Probes/2)) // So its probes last for over an hour.
 		_ = k.outer.SetKeepAliveConfig(net.KeepAliveConfig{Enable: asking, Idle: probeEvery, Interval: pause, Count: mostProbes})
 	}
-	muted := info.Probes > 1 // The last may be on its way.
+	muted := asking && k.mayMute() && info.Probes > 1 // The last may be on its way.
 	if muted != k.muted {
 		k.inner.mute(muted)
 	}
@@ -66,26 +68,19 @@ func (c vethConn) segments() uint64 {
 	return uint64(info.Segs_in)
 }
 
+// mute demands more hops to live than a container's packets have, and so drops them all, as the cut would.
 func (c vethConn) mute(on bool) {
-	if !on {
-		_ = setOption(c.conn, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
-		return
+	least := 0
+	if on && c.delivered(false) { // The hub must not be the one to give up, since the container would not hear of that.
+		least, _ = math.MaxUint8, c.conn.SetKeepAlive(false)
+	} else if !on {
+		c.keepAsking() // It may have missed a reset.
 	}
-	raw, _ := c.conn.SyscallConn() // Only a nil connection fails.
-	_ = control(raw, func(fd int) error {
-		return attachFilter(fd, []unix.SockFilter{
-			{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: header.TCPDataOffset},
-			{Code: unix.BPF_ALU | unix.BPF_RSH, K: 4},
-			{Code: unix.BPF_ALU | unix.BPF_LSH, K: 2},
-			{Code: unix.BPF_MISC | unix.BPF_TAX}, // The length of the header.
-			{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
-			{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_X, Jt: 2},
-			{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: header.TCPFlagsOffset},
-			{Code: unix.BPF_JMP | unix.BPF_JSET, K: uint32(newsFlags), Jf: 1},
-			{Code: unix.BPF_RET, K: ^uint32(0)},
-			{Code: unix.BPF_RET},
-		})
-	})
+	if addressOf(c.conn.LocalAddr()).Addr().Is4() {
+		_ = setOption(c.conn, unix.IPPROTO_IP, unix.IP_MINTTL, least)
+	} else {
+		_ = setOption(c.conn, unix.IPPROTO_IPV6, unix.IPV6_MINHOPCOUNT, least)
+	}
 }
 
 func (c stackConn) segments() uint64 {

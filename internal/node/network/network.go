@@ -20,7 +20,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
-	"net/netip"
 	"os"
 	"os/exec"
 	"strconv"
@@ -338,7 +337,7 @@ func (n *Private) reconnect(path string, waiter *proc.Process) *gatewayProcess {
 	}
 	again := devices{tun: tun, ports: held}
 	if held == nil { // An earlier agent opened them, if it has any.
-		again.ports, again.taken, err = reopenPorts(path)
+		again.ports, err = reopenPorts(path)
 		defer again.ports.close()
 	}
 	if err != nil || to.Truncate(reportSize) != nil || inside(func() error { again.veth = n.attach(); return nil }) != nil {
@@ -359,7 +358,6 @@ func (n *Private) reconnect(path string, waiter *proc.Process) *gatewayProcess {
 type devices struct {
 	tun, veth int // A file, and the index of a link in the hub.
 	ports     ports
-	taken     []netip.AddrPort // More of its ports, which the gateway opens once they are free.
 }
 
 // hand gives the gateway a container. It never waits long for one that is starved.
@@ -383,7 +381,7 @@ func (n *Private) hand(g *gatewayProcess, own devices, waiter *proc.Process, to 
 	if n.ClusterDNS != nil {
 		may.ClusterDNS = n.ClusterDNS().Servers()
 	}
-	message, err := json.Marshal(handover{may, own.veth, own.taken})
+	message, err := json.Marshal(handover{may, own.veth, own.ports.addresses()})
 	if err != nil {
 		return err
 	}

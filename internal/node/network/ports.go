@@ -8,11 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"net"
 	"net/netip"
 	"os"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -58,11 +58,18 @@ func (ps ports) useFDs(fds []int, use func([]int) error) error {
 }
 
 // portsOf is the gateway's side of [ports.useFDs].
-func portsOf(files []*os.File) (ps ports) {
+func portsOf(files []*os.File, addresses []netip.AddrPort) (ps ports) {
 	for ; len(files) >= filesOfPort; files = files[filesOfPort:] {
-		ps = append(ps, port{listener: files[0], marker: files[1]})
+		ps = append(ps, port{addresses[len(ps)], files[0], files[1]})
 	}
 	return ps
+}
+
+func (ps ports) addresses() (addresses []netip.AddrPort) {
+	for _, p := range ps {
+		addresses = append(addresses, p.address)
+	}
+	return addresses
 }
 
 func (ps ports) variables(names []string) map[string]string {
@@ -125,27 +132,65 @@ func sourceFor(others []netip.Addr) (netip.Addr, bool) {
 
 // openPort returns one that answers nobody yet.
 func openPort(address netip.AddrPort) (port, error) {
-	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return holdCallers(raw) }}
-	config.SetMultipathTCP(false) // That takes no filter.
-	listener, err := config.Listen(context.Background(), "tcp", address.String())
+	p, err := newPort(address)
 	if err != nil {
 		return port{}, err
 	}
-	defer listener.Close()
-	p := port{address: addressOf(listener.Addr())}
-	marker, err := net.ListenUnixgram("unixgram", markerOf(p.address))
-	if err != nil {
-		return port{}, err
-	}
-	defer marker.Close()
-	var unlistened, unmarked error
-	p.listener, unlistened = listener.(*net.TCPListener).File()
-	p.marker, unmarked = marker.File()
-	if err := errors.Join(unlistened, unmarked); err != nil {
+	if err := p.bind(); err != nil {
 		ports{p}.close()
 		return port{}, err
 	}
 	return p, nil
+}
+
+// newPort returns one that is not bound yet. Its filter needs root.
+func newPort(address netip.AddrPort) (port, error) {
+	const flags = unix.SOCK_NONBLOCK | unix.SOCK_CLOEXEC
+	listener, unlistened := unix.Socket(familyOf(address.Addr()).number, unix.SOCK_STREAM|flags, 0)
+	marker, unmarked := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|flags, 0)
+	p := port{address, os.NewFile(uintptr(listener), "port"), os.NewFile(uintptr(marker), "marker")}
+	err := errors.Join(unlistened, unmarked)
+	if err == nil {
+		raw, _ := p.listener.SyscallConn() // Only a nil file fails.
+		err = errors.Join(holdCallers(raw), setOption(p.listener, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	}
+	if err != nil {
+		ports{p}.close()
+		return port{}, err
+	}
+	return p, nil
+}
+
+// bind takes the port, and then marks it. It may be called again, whatever came of it.
+func (p *port) bind() error {
+	once := func(fd int, at unix.Sockaddr) error {
+		if err := unix.Bind(fd, at); !errors.Is(err, unix.EINVAL) {
+			return os.NewSyscallError("bind", err)
+		}
+		return nil
+	}
+	host, number := p.address.Addr(), int(p.address.Port())
+	var at unix.Sockaddr = &unix.SockaddrInet6{Addr: host.As16(), Port: number}
+	if host.Is4() {
+		at = &unix.SockaddrInet4{Addr: host.As4(), Port: number}
+	}
+	return ports{*p}.useFDs(nil, func(fds []int) error {
+		if err := once(fds[0], at); err != nil {
+			return err
+		}
+		if err := unix.Listen(fds[0], math.MaxInt32); err != nil { // The kernel cuts that down to somaxconn.
+			return os.NewSyscallError("listen", err)
+		}
+		switch bound, err := unix.Getsockname(fds[0]); bound := bound.(type) { // The choice may have been the kernel's.
+		case *unix.SockaddrInet4:
+			p.address = netip.AddrPortFrom(host, uint16(bound.Port))
+		case *unix.SockaddrInet6:
+			p.address = netip.AddrPortFrom(host, uint16(bound.Port))
+		default:
+			return os.NewSyscallError("getsockname", err)
+		}
+		return once(fds[1], &unix.SockaddrUnix{Name: markerOf(p.address).Name})
+	})
 }
 
 func addressOf(tcp net.Addr) netip.AddrPort {
@@ -175,35 +220,32 @@ func (ps ports) record(reportPath string) error {
 	if len(ps) == 0 {
 		return nil
 	}
-	var addresses []netip.AddrPort
-	for _, p := range ps {
-		addresses = append(addresses, p.address)
-	}
-	text, err := json.Marshal(addresses)
+	text, err := json.Marshal(ps.addresses())
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(reportPath+portsSuffix, text, 0o600)
 }
 
-// reopenPorts also returns those that something else has for now.
-func reopenPorts(reportPath string) (opened ports, taken []netip.AddrPort, _ error) {
+// reopenPorts returns none after an error. Their gateway binds them, since something else may have one for now.
+func reopenPorts(reportPath string) (opened ports, _ error) {
 	text, err := os.ReadFile(reportPath + portsSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, nil
+		return nil, nil
 	}
 	var addresses []netip.AddrPort
 	if err := errors.Join(err, json.Unmarshal(text, &addresses)); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for _, address := range addresses {
-		if p, err := openPort(address); err == nil {
-			opened = append(opened, p)
-		} else {
-			taken = append(taken, address)
+		p, err := newPort(address)
+		if err != nil {
+			opened.close()
+			return nil, err
 		}
+		opened = append(opened, p)
 	}
-	return opened, taken, nil
+	return opened, nil
 }
 
 // shut has callers wait, as they do before a container listens.

@@ -49,7 +49,7 @@ type innerConn interface {
 	keepAsking()
 	// segments counts those that the container has sent.
 	segments() uint64
-	// mute has it ignore those that bring nothing, or heed them again.
+	// mute has it ignore at least those that bring nothing, or heed them again.
 	mute(on bool)
 	abort()
 	close()

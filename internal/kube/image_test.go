@@ -150,5 +150,5 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 	kubetest.Must(t, followAcross(syscall.SIGTERM))
 	adapter = r.startAdapter()
 	r.awaitActive(adapter)
-	knownbug.MayShow(t, "kubectl-logs-cut-by-a-crash", "passed for a whole one", followAcross(syscall.SIGKILL))
+	knownbug.Shows(t, "kubectl-logs-cut-by-a-crash", "passed for a whole one", followAcross(syscall.SIGKILL))
 }

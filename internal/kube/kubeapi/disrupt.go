@@ -73,7 +73,7 @@ const (
 	Killed corev1.PodConditionType = "sublet.example/Killed"
 	// Exited says that it has ended by itself, and that its kubelet is late with the result.
 	Exited corev1.PodConditionType = "sublet.example/Exited"
-	// NoResult says that its kubelet has sent a final status which is not the pod's own doing, and which was held back.
+	// NoResult says that its kubelet has told of an end for good which is not the pod's own doing, and which was held back.
 	NoResult corev1.PodConditionType = "sublet.example/NoResult"
 )
 

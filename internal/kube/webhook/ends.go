@@ -2,6 +2,8 @@ package webhook
 
 import (
 	"encoding/json"
+	"slices"
+	"strings"
 
 	admissionv1 "k8s.io/api/admission/v1"
 	corev1 "k8s.io/api/core/v1"
@@ -13,7 +15,7 @@ import (
 // cutShortCode is the exit code of a process that SIGTERM has ended.
 const cutShortCode = 143
 
-// Ends answers the API server's reviews of a final status that is not the pod's own result. The chart's conditions pick those.
+// Ends answers the API server's reviews of a status that is not the pod's own result. The chart's conditions pick those.
 var Ends = mutation(func(request *admissionv1.AdmissionRequest, pod *corev1.Pod) error {
 	if pod.DeletionTimestamp != nil {
 		failCutShort(&pod.Status)
@@ -39,10 +41,16 @@ func failCutShort(status *corev1.PodStatus) {
 
 // holdBack keeps of a status only that it came. The kubelet sends it again for as long as the pod shows another.
 func holdBack(pod, old *corev1.Pod) {
+	var names []string
+	for _, c := range slices.Concat(pod.Status.InitContainerStatuses, pod.Status.ContainerStatuses) {
+		if end := c.State.Terminated; end != nil && end.ExitCode != 0 {
+			names = append(names, c.Name)
+		}
+	}
 	if pod.Status = old.Status; !kubeapi.Has(pod, kubeapi.NoResult) {
 		pod.Status.Conditions = append(pod.Status.Conditions, corev1.PodCondition{
 			Type: kubeapi.NoResult, Status: corev1.ConditionTrue, LastTransitionTime: metav1.Now(),
-			Message: "its kubelet says that a container was killed, kept from starting, or lost",
+			Message: "its kubelet has no result, since container " + strings.Join(names, " or ") + " was killed, kept from starting, or lost",
 		})
 	}
 }

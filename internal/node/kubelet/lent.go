@@ -48,19 +48,21 @@ func (s *Source) noteRestartsLocked(p *corev1.Pod, summary pod) {
 	uid := uidOf(p)
 	delete(s.once, uid)
 	if summary.Lent && !summary.Left && p.Spec.RestartPolicy == corev1.RestartPolicyNever && p.DeletionTimestamp == nil {
-		for _, c := range slices.Concat(p.Spec.InitContainers, p.Spec.Containers) {
-			if c.RestartPolicy == nil {
-				s.once[uid] = append(s.once[uid], c.Name)
+		s.once[uid] = nil
+		for _, c := range p.Status.Conditions {
+			if c.Type == kubeapi.NoResult {
+				s.once[uid] = errors.New(c.Message)
 			}
 		}
 	}
 }
 
-// NeverRestarted names those of a lent pod's containers that the kubelet starts only once, until the pod is deleted or finished.
-func (s *Source) NeverRestarted(uid string) []string {
+// RunsOnce reports whether a lent pod is still wanted and restarts nothing. If so, lost names a container that will never have a result.
+func (s *Source) RunsOnce(uid string) (once bool, lost error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.once[uid]
+	lost, once = s.once[uid]
+	return once, lost
 }
 
 // GiveNotice deletes a lent pod, with the reason.

@@ -75,7 +75,7 @@ type Source struct {
 	dirty bool
 	// placed has the pods that are bound here and not on their way out: true until this Source has seen their cgroup.
 	placed  map[string]bool
-	once    map[string][]string // By UID: see NeverRestarted.
+	once    map[string]error // By UID: see RunsOnce.
 	changed func()
 	groups  []podGroup // As of the last Find.
 }
@@ -85,7 +85,7 @@ func New(cfg Config) *Source {
 	cfg.proc = cmp.Or(cfg.proc, "/proc")
 	s := &Source{
 		cfg: cfg, warn: rate.Sometimes{Interval: 10 * time.Minute},
-		placed: map[string]bool{}, once: map[string][]string{}, changed: func() {},
+		placed: map[string]bool{}, once: map[string]error{}, changed: func() {},
 		pods: tree{top: cfg.Parent, skip: cfg.Batch}, elsewhere: tree{top: cfg.Machine, skip: cfg.Batch},
 	}
 	var err error

@@ -57,7 +57,7 @@ func (n *podNode) GiveNotice(_ context.Context, _, name, _ string, why container
 	return nil
 }
 
-func (*podNode) NeverRestarted(string) []string { return nil }
+func (*podNode) RunsOnce(string) (bool, error) { return false, nil }
 
 func (*podNode) RecordLastOutput(_ context.Context, _, _, _, _ string) error { return nil }
 

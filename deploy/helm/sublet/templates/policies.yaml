@@ -60,8 +60,12 @@ request.userInfo.username.matches('^system:serviceaccount:{{ .Release.Namespace 
 {{- end }}
 {{- /* A container was killed by its node, stopped by the latch, or lost with the runtime or the power. */}}
 {{- define "sublet.killed" -}}
-(object.status.?containerStatuses.orValue([]) + object.status.?initContainerStatuses.orValue([]))
-.filter(c, has(c.state.terminated)).map(c, c.state.terminated)
-.exists(e, e.?message.orValue('').startsWith('sublet-stopped: ') || e.?reason.orValue('').endsWith('Unknown') ||
-e.?reason.orValue('') == 'StartError' && e.?message.orValue('').matches('sublet-stopped: |/proc/sublet-has-not-admitted-this-pod'))
+{{ include "sublet.anyKilled" "(object.status.?containerStatuses.orValue([]) + object.status.?initContainerStatuses.orValue([]))" }}
+{{- end }}
+{{- define "sublet.anyKilled" -}}
+{{ . }}.filter(c, has(c.state.terminated)).map(c, c.state.terminated).exists(e, {{ include "sublet.isKill" . | replace "\n" " " }})
+{{- end }}
+{{- define "sublet.isKill" -}}
+e.?message.orValue('').startsWith('sublet-stopped: ') || e.?reason.orValue('').endsWith('Unknown') ||
+e.?reason.orValue('') == 'StartError' && e.?message.orValue('').matches('sublet-stopped: |/proc/sublet-has-not-admitted-this-pod')
 {{- end }}

@@ -79,10 +79,10 @@ webhooks:
     matchConditions:
       - name: not-the-pods-own-result # A success after a notice, or a kill that has no reason yet.
         expression: >-
-          object.status.phase in ['Failed', 'Succeeded'] && oldObject.status.phase != 'Succeeded' &&
-          oldObject.spec.schedulerName == 'lent.sublet.example' && (has(object.metadata.deletionTimestamp) ?
+          oldObject.status.phase != 'Succeeded' && oldObject.spec.schedulerName == 'lent.sublet.example' && (has(object.metadata.deletionTimestamp) ?
           object.status.phase == 'Succeeded' &&
           oldObject.status.?conditions.orValue([]).exists(c, c.type in ['DisruptionTarget', 'sublet.example/Killed'] && c.status == 'True') :
-          object.status.?reason.orValue('') == '' && {{ include "sublet.killed" . | replace "\n" " " }})
+          object.status.?reason.orValue('') == '' && (object.status.phase in ['Failed', 'Succeeded'] ? {{ include "sublet.killed" . }} :
+          object.spec.restartPolicy == 'Never' && {{ include "sublet.anyKilled" "object.status.?containerStatuses.orValue([])" }}))
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods/status], operations: [UPDATE]}]
     {{- include "sublet.hook" (list . "/ends" (get $tls "ca.crt")) | nindent 4 }}

@@ -32,8 +32,8 @@ import (
 type Kubernetes interface {
 	// PodGroup returns the kubelet's own cgroup for a pod, if it has one.
 	PodGroup(uid string) (cgroup.Group, bool)
-	// NeverRestarted names those of a pod's containers that the kubelet starts only once, until the pod is deleted or finished.
-	NeverRestarted(uid string) []string
+	// RunsOnce reports whether a pod is still wanted and restarts nothing. If so, lost names a container that will never have a result.
+	RunsOnce(uid string) (once bool, lost error)
 	// GiveNotice has the kubelet end a pod in its own time, with its preStop hooks and its stop signals.
 	GiveNotice(ctx context.Context, namespace, name, uid string, why container.End) error
 	// RecordLastOutput puts the end of a killed pod's output in an event.

@@ -5,69 +5,50 @@ package kubelet
 import (
 	"errors"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"testing"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/node/proc"
 )
 
-type twoContainers struct{ idleKubelet }
+// onePod is a kubelet that has the same word of any pod.
+type onePod struct {
+	idleKubelet
+	once bool
+	lost error
+}
 
-func (twoContainers) NeverRestarted(string) []string { return []string{"wait", "main"} }
+func (k onePod) RunsOnce(string) (bool, error) { return k.once, k.lost }
+
+func (k onePod) admit(t *testing.T) *instance {
+	d, err := Open(Config{Layout: Layout{RunDir: t.TempDir()}, Kubernetes: k, Gated: func() bool { return true }, Log: slog.Default()})
+	if err == nil {
+		_, err = d.Start("id", &container.Spec{PodUID: "a"})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { d.Close() })
+	return d.byID["id"]
+}
 
 func TestAPodEndsIfAContainerThatIsNeverRestartedMissedThePlugin(t *testing.T) {
-	logs := t.TempDir()
-	if _, err := os.Stat(filepath.Join(proc.HostRoot, logs)); err != nil {
-		t.Skip("this test needs to see its files through the first process, as root does:", err)
-	}
-	must := func(errs ...error) {
-		t.Helper()
-		if err := errors.Join(errs...); err != nil {
-			t.Fatal(err)
-		}
-	}
-	d, err := Open(Config{Layout: Layout{RunDir: t.TempDir()}, Kubernetes: twoContainers{}, Gated: func() bool { return true }, Log: slog.Default()})
-	must(err)
-	defer d.Close()
-	_, err = d.Start("id", &container.Spec{PodUID: "a"})
-	gate, closed := d.cfg.Gate("a")
-	must(err, closed)
-	must(os.WriteFile(gate.Ticket(), nil, 0o400))
-	d.Enforced(grant.Core)
-	must(gate.Create(Sandbox{LogDir: logs}, "1", "wait", ""))
-	for _, name := range []string{"wait", "main"} {
-		must(os.Mkdir(filepath.Join(logs, name), 0o700), os.WriteFile(filepath.Join(logs, name, "0.log"), nil, 0o600))
-		i := d.byID["id"]
+	for _, lost := range []error{nil, errors.New("container main")} {
+		i := onePod{once: true, lost: lost}.admit(t)
 		i.killIfLatched()
-		if end := i.State().End; (end.Reason == container.NodeFault) != (name == "main") {
-			t.Errorf("once the runtime has tried %s, the pod's end is %+v", name, end)
+		if end := i.State().End; (end.Reason == container.NodeFault) != (lost != nil) {
+			t.Errorf("with the loss %v, the pod's end is %+v", lost, end)
 		}
 	}
 }
 
-// deletedPod is a kubelet whose pod was deleted.
-type deletedPod struct{ idleKubelet }
-
-func (deletedPod) NeverRestarted(string) []string { return nil }
-
 func TestAPodThatNeverStartedHasNotExited(t *testing.T) {
-	for want, kubelet := range map[container.Reason]Kubernetes{container.NodeFault: twoContainers{}, container.Stopped: deletedPod{}} {
-		d, err := Open(Config{Layout: Layout{RunDir: t.TempDir()}, Kubernetes: kubelet, Gated: func() bool { return true }, Log: slog.Default()})
-		if err == nil {
-			_, err = d.Start("id", &container.Spec{PodUID: "a"})
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		i := d.byID["id"]
+	for want, kubelet := range map[container.Reason]onePod{container.NodeFault: {once: true}, container.Stopped: {}} {
+		i := kubelet.admit(t)
 		noteKubelet(i.Folder, filepath.Join(t.TempDir(), "a cgroup that the kubelet has removed"))
 		i.look()
 		if end := i.Result(); end.Reason != want {
 			t.Errorf("it ended as %+v, want %v", end, want)
 		}
-		d.Close()
 	}
 }

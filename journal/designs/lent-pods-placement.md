@@ -89,4 +89,3 @@ node admits no other pod until the scheduler has come, or 15 s have passed.
 ## Left open
 
 - A pod that is tied by a volume to a full node is retried every 8 s, with no write, but each try filters every Node. Thousands of those would slow the scheduler.
-- With a controller that is no Job, a group's last pod waits for ever if its finished peers were deleted before the present adapter took over. It is told so in an event.

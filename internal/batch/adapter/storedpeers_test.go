@@ -1,9 +1,12 @@
 package adapter
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
+
+	"sublet.example/sublet/internal/base/knownbug"
 )
 
 func TestTheStoredSampleOfFinishedPeersStillCounts(t *testing.T) {
@@ -24,4 +27,21 @@ func TestTheStoredSampleOfFinishedPeersStillCounts(t *testing.T) {
 	if later := w.core.groups.storedPeers(w.now.Add(replaceWithin + time.Second)); later != "" {
 		t.Errorf("long after the group's end, %q is still stored", later)
 	}
+}
+
+func TestAGroupDoesNotWaitForAPeerThatWentAfterTheLastRenewal(t *testing.T) {
+	first, next, news := newLentPool(t, 9), newLentPool(t, 9), waitingIn("team", "g", 2)
+	news.controller = controller{uid: "workflow"}
+	bound := news
+	bound.boundTo = "0"
+	for _, id := range []uid{"succeeds and is deleted", "is killed"} {
+		first.core.seenLent(first.now, id, facts{}, bound)
+	}
+	next.core.groups.recallPeers(next.now, first.core.groups.storedPeers(first.now))
+	next.core.seenLent(next.now, "replacement", facts{}, news)
+	var broken error
+	if next.pass(2 * replaceWithin); next.core.pods["replacement"].stage == unprepared {
+		broken = errors.New("the replacement still waits")
+	}
+	knownbug.Shows(t, "peer-goes-between-adapters", "still waits", broken)
 }

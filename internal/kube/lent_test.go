@@ -294,13 +294,17 @@ func (r *lentRig) reasonFirst() {
 	killed := corev1.ContainerStateTerminated{Reason: "Error", Message: lentpod.KillMarker + "reclaimed_memory"}
 	for _, end := range []corev1.ContainerStateTerminated{
 		killed, {Reason: "StartError", Message: "runc: can't mount " + lentpod.LatchPath}, {Reason: "StartError", Message: "NRI: " + lentpod.KillMarker + "no admission"},
-		{Reason: "ContainerStatusUnknown"},
+		{Reason: "ContainerStatusUnknown"}, {Reason: "StartError", Message: "failed to start containerd task: context canceled"},
 	} {
-		kubetest.Must(r.t, show("victim", kubeapi.Patch{"phase": "Failed"}, end))
-		if shown := r.Get("pod/victim", phase) + r.Get("pod/victim", ".status.containerStatuses"); shown != "Running" {
-			r.t.Errorf("the final end %+v should be held back, and the pod shows %s", end, shown)
+		for _, status := range []kubeapi.Patch{{}, {"phase": "Failed"}} {
+			kubetest.Must(r.t, show("victim", status, end))
+			if shown := r.Get("pod/victim", phase+"}{.status.containerStatuses"); shown != "Running" {
+				r.t.Errorf("the end %+v should be held back, and the pod shows %s", end, shown)
+			}
 		}
-		if err := show("victim", kubeapi.Patch{}, end); err == nil || !strings.Contains(err.Error(), "not yet said why") {
+		sidecar := kubeapi.Patch{"initContainerStatuses": []corev1.ContainerStatus{{Name: "sidecar", State: corev1.ContainerState{Terminated: &end}}}}
+		err := r.API.PatchPod(r.t.Context(), "default", "victim", r.kubelets.last("victim").UID, kubeapi.Patch{"status": sidecar}, "status")
+		if err == nil || !strings.Contains(err.Error(), "not yet said why") {
 			r.t.Errorf("the end %+v should be held back, and got %v", end, err)
 		}
 	}

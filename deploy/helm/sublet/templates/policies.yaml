@@ -58,7 +58,7 @@ spec: {policyName: {{ . }}, validationActions: [Deny]}
 {{- define "sublet.isCaller" -}}
 request.userInfo.username.matches('^system:serviceaccount:{{ .Release.Namespace }}:sublet-(adapter|agent|remove|scheduler)$')
 {{- end }}
-{{- /* A container was killed by its node, stopped by the latch, or lost with the runtime or the power. */}}
+{{- /* A container was killed by its node, stopped by the latch, or lost with the kubelet, the runtime or the power. */}}
 {{- define "sublet.killed" -}}
 {{ include "sublet.anyKilled" "(object.status.?containerStatuses.orValue([]) + object.status.?initContainerStatuses.orValue([]))" }}
 {{- end }}
@@ -67,5 +67,5 @@ request.userInfo.username.matches('^system:serviceaccount:{{ .Release.Namespace 
 {{- end }}
 {{- define "sublet.isKill" -}}
 e.?message.orValue('').startsWith('sublet-stopped: ') || e.?reason.orValue('').endsWith('Unknown') ||
-e.?reason.orValue('') == 'StartError' && e.?message.orValue('').matches('sublet-stopped: |/proc/sublet-has-not-admitted-this-pod')
+e.?reason.orValue('') == 'StartError' && e.?message.orValue('').matches('sublet-stopped: |/proc/sublet-has-not-admitted-this-pod|: context canceled')
 {{- end }}

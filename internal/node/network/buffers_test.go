@@ -13,13 +13,11 @@ type growingEnd struct {
 func (e *growingEnd) receiveBuffer() int { return e.bytes }
 func (e *growingEnd) resize(bytes int)   { e.bytes, e.fixed = bytes, true }
 
-func TestAContainersBuffersStayWithinItsAllowanceWhichComesBack(t *testing.T) {
-	var own allowance
-	var all []*buffers
-	held := 0
+// stallAll returns the buffers of as many busy connections as a container may have, and what they can hold.
+func stallAll(own *allowance) (all []*buffers, held int) {
 	for range maxFlows {
 		outer, inner := &growingEnd{bytes: window / 2}, &growingEnd{bytes: window / 2}
-		b := newBuffers(&own, outer, inner)
+		b := newBuffers(own, outer, inner)
 		for range 6 {
 			if !outer.fixed {
 				outer.bytes *= 2
@@ -28,6 +26,12 @@ func TestAContainersBuffersStayWithinItsAllowanceWhichComesBack(t *testing.T) {
 		}
 		all, held = append(all, b), held+outer.bytes+inner.bytes
 	}
+	return all, held
+}
+
+func TestAContainersBuffersStayWithinItsAllowanceWhichComesBack(t *testing.T) {
+	var own allowance
+	all, held := stallAll(&own)
 	if held > bufferAllowance+2*maxFlows*smallWindow || all[0].sizing != tuned {
 		t.Errorf("they can hold %d MiB, and the first has the sizing %d", held>>20, all[0].sizing)
 	}

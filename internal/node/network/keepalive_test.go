@@ -48,15 +48,11 @@ func TestTheGatewayHasNoKeepAlivesOfItsOwn(t *testing.T) {
 	onBothPaths(t, func(_ *testing.T, r *rig) {
 		r.call()
 		r.until("they are off", func() bool {
-			r.flows.mu.Lock()
-			defer r.flows.mu.Unlock()
 			on := -1
-			for _, f := range r.flows.byID {
-				must(0, control(must(f.outer.SyscallConn()), func(fd int) (err error) {
-					on, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE)
-					return err
-				}))
-			}
+			must(0, control(must(r.outer().SyscallConn()), func(fd int) (err error) {
+				on, err = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE)
+				return err
+			}))
 			return on == 0
 		})
 	})

@@ -6,10 +6,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -136,6 +138,13 @@ func (r *rig) seated() int {
 	r.seats.mu.Lock()
 	defer r.seats.mu.Unlock()
 	return len(r.seats.taken)
+}
+
+// outer returns the gateway's socket on the node, of its only connection.
+func (r *rig) outer() *net.TCPConn {
+	r.flows.mu.Lock()
+	defer r.flows.mu.Unlock()
+	return slices.Collect(maps.Values(r.flows.byID))[0].outer
 }
 
 func abort(conn *net.TCPConn) { _, _ = conn.SetLinger(0), conn.Close() }

@@ -138,7 +138,10 @@ func readTasks(ctx context.Context, path string) (tasks []*pb.JobTask, _ error) 
 	if err != nil {
 		return nil, fmt.Errorf("--tasks: %w", err)
 	}
-	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), "\n") {
+	for i, line := range strings.Split(string(text), "\n") {
+		if line = strings.TrimRight(line, "\r"); strings.Contains(line, "\r") {
+			return nil, fmt.Errorf("--tasks: line %d of %s has a carriage return inside it: take that out, or make it a line feed", i+1, path)
+		}
 		if !utf8.ValidString(line) || strings.Contains(line, "\x00") {
 			return nil, fmt.Errorf("--tasks: line %d of %s is not UTF-8 text", i+1, path)
 		}

@@ -1,0 +1,29 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
+)
+
+func TestPatienceCountsFromWhenAContainerFellBehind(t *testing.T) {
+	n := warmNode()
+	n.d.Sharing = grant.DefaultSharing
+	_ = n.Start("a", &container.Spec{Request: size(4, 1)})
+	n.run(15 * time.Second)
+	surge := n.Now
+	n.spike(32, time.Minute)
+	k := n.Find("a")
+	if !k.Waiting() {
+		t.Fatalf("it does not wait: %+v", k)
+	}
+	var broken error
+	if early := surge.Sub(k.WaitingSince); early > time.Second {
+		broken = fmt.Errorf("it has waited since %v before the surge", early)
+	}
+	knownbug.Shows(t, "patience-starts-early", `since [\d.]+s before`, broken)
+}

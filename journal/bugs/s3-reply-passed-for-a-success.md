@@ -12,3 +12,5 @@ Three leads of that review were right, and are fixed too. After 10 s of `SlowDow
 **Cost.** Each reply that is not an object is read whole before the client parses it.
 
 **Tests.** `TestNoStraySuccessPassesForAWriteOrAListing`, `TestAReplyToARangeMustBeThatRange`, `TestThrottlingUsesUpNoPatienceForAFault`, `TestABadStoreIsRefusedByName`.
+
+**Afterwards** the independent test of the fixes found that `credentials=role` got no keys, against a stand-in. The library asks for them through the bucket's own client, which now refused the answers. The role has a client of its own. Test: `TestARolesKeysNeedNotComeInTheFormOfS3`. Neither ran against Amazon.

@@ -56,15 +56,6 @@ func openS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	case strings.Trim(endpoint.Path, "/") != "":
 		return nil, errors.New("its endpoint can't have a path; the bucket and the prefix go in s3://BUCKET/PREFIX")
 	}
-	var keys *credentials.Credentials
-	switch query.Get("credentials") {
-	case "":
-		keys = credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
-	case "role":
-		keys = credentials.NewIAM("")
-	default:
-		return nil, errors.New("credentials must be role, or be left out")
-	}
 	if transport == nil {
 		network, err := minio.DefaultTransport(endpoint.Scheme == "https")
 		if err != nil {
@@ -72,6 +63,15 @@ func openS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 		}
 		network.DialContext = egress.Yielding(network.DialContext) // What a node uploads is batch's.
 		network.ResponseHeaderTimeout, transport = 0, network      // The watch bounds silence.
+	}
+	var keys *credentials.Credentials
+	switch query.Get("credentials") {
+	case "":
+		keys = credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
+	case "role":
+		keys = credentials.New(role(transport))
+	default:
+		return nil, errors.New("credentials must be role, or be left out")
 	}
 	connect := func(tries int) (*minio.Core, error) {
 		return minio.NewCore(endpoint.Host, &minio.Options{
@@ -81,6 +81,13 @@ func openS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	client, unmade := connect(quickTries)
 	once, err := connect(1)
 	return &s3{client: client, once: once, bucket: u.Host, prefix: strings.Trim(u.Path, "/"), keys: keys}, cmp.Or(unmade, err)
+}
+
+// role asks for keys with a client of its own. It would otherwise use the bucket's, which takes only replies in S3's form.
+func role(transport http.RoundTripper) *credentials.IAM {
+	return &credentials.IAM{Client: &http.Client{
+		Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
 }
 
 // explain says what the client leaves out of an error, such as that it found no keys, and went on without.

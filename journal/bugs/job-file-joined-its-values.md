@@ -11,3 +11,5 @@ Found by the independent test of a user's work.
 **Cost.** Such a value must be written as a list of one.
 
 **Tests.** `TestAFileGivesSeveralValuesToAFlagThatIsRepeated`, `TestBadSettingsAreRefusedByName`.
+
+**Afterwards** the independent test of the fixes found that `env: "DSN=host=db, port=5"` was now cut in two, without a word: the split did not look at quotes. Text in quotes is one value again. Test: `TestTextInQuotesIsOneValueOfAFlagThatIsRepeated`.

@@ -103,7 +103,7 @@ func flagValue(value *yaml.Node, flag *kong.Flag) (any, error) {
 	case flag.IsBool() && value.Decode(&truth) == nil: // YAML also has on and off.
 		return truth, nil
 	case value.Kind == yaml.ScalarNode && isRepeated(flag):
-		items, err := splitRepeated(value.Value, flag)
+		items, err := splitRepeated(value, flag)
 		if err != nil {
 			return nil, err
 		}

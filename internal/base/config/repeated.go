@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/alecthomas/kong"
+	"go.yaml.in/yaml/v3"
 )
 
 // isRepeated reports whether a flag has no separator, since its values are the user's own text, and is given once for each.
@@ -19,15 +20,18 @@ func isRepeated(flag *kong.Flag) bool {
 
 var commaAndSpace = regexp.MustCompile(`\s*,\s+`)
 
-// splitRepeated reads "a, b" for such a flag. It refuses text that can be read in two ways.
-func splitRepeated(text string, flag *kong.Flag) ([]string, error) {
+// splitRepeated reads "a, b" for such a flag. Text in quotes is one value. It refuses text that can be read in two ways.
+func splitRepeated(scalar *yaml.Node, flag *kong.Flag) ([]string, error) {
+	text := scalar.Value
+	whole := scalar.Style&(yaml.SingleQuotedStyle|yaml.DoubleQuotedStyle) != 0 ||
+		scalar.Style&(yaml.LiteralStyle|yaml.FoldedStyle) != 0 && !strings.Contains(strings.TrimSpace(text), "\n")
 	several := func(text string) bool { return strings.ContainsAny(text, ",\n") }
 	if flag.IsMap() {
 		several = func(text string) bool { return anotherPair.MatchString(strings.ReplaceAll(text, ",", " ")) }
 	}
 	if text == "" {
 		return nil, nil
-	} else if !several(text) {
+	} else if whole || !several(text) {
 		return []string{text}, nil
 	}
 	items := commaAndSpace.Split(strings.TrimSpace(text), -1)

@@ -178,3 +178,14 @@ func TestACommandReadsItsUsualFileUnlessItIsGivenAnother(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestTextInQuotesIsOneValueOfAFlagThatIsRepeated(t *testing.T) {
+	for file, want := range map[string]string{
+		"env: \"A=1, B=2\"\noutput: 'a, b'":     `map["A":"1, B=2"] ["a, b"]`,
+		"env: 'A=1 B=2'\noutput: >-\n  x[a,b]*": `map["A":"1 B=2"] ["x[a,b]*"]`,
+	} {
+		if got, _, err := parse(t, file, "--name=x"); err != nil || fmt.Sprintf("%q %q", got.Env, got.Output) != want {
+			t.Errorf("%q: got %+v, %v", file, got, err)
+		}
+	}
+}

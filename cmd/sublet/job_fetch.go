@@ -50,6 +50,11 @@ func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
 	if c.folder, err = results.Create(c.To); err != nil {
 		return err
 	}
+	endTurn, err := c.folder.TakeTurn(ctx)
+	if err != nil {
+		return errors.Join(err, c.folder.Close())
+	}
+	defer endTurn()
 	if c.draft, err = c.folder.Draft(results.Place{}); err == nil {
 		err = c.saveTasks(ctx, r)
 		c.draft.Close()
@@ -131,14 +136,14 @@ func checkFetchedApart(files []string) error {
 }
 
 func (c *jobFetchCmd) saveTask(ctx context.Context, r *jobReader, t *queue.Task, outputs map[string]outputToSave) (saved int, _ error) {
-	// Folders and globs come first, since one that is missing moves aside all that it would have taken.
+	// Folders and globs come first, and a folder before the globs in it, since each replaces all that is in its place.
 	rank := func(suffix string) int {
 		if outputs[suffix].packed {
 			return 0
 		}
 		return 1
 	}
-	for _, suffix := range slices.SortedFunc(maps.Keys(outputs), func(a, b string) int { return rank(a) - rank(b) }) {
+	for _, suffix := range slices.SortedFunc(maps.Keys(outputs), func(a, b string) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a, b)) }) {
 		output := outputs[suffix]
 		name := strconv.FormatUint(uint64(queue.IndexOf(r.job, t.ID)), 10) + suffix
 		if t.State.Final() && hasRun(t) {

@@ -10,3 +10,5 @@
 **Cost.** What a link leads to counts towards the output's size. A glob that matches a dangling link now fails its task, and a test of the Python client that did so was changed.
 
 **Tests.** `TestAGlobFollowsTheLinksThatItTakes`, `TestAGlobThatAShellWouldReadOtherwiseIsRefused`.
+
+**Afterwards** the independent test of the fixes found that one bad link lost all of a glob's matches. `job fetch` then set aside what it had just saved for `out/`, as older matches of the missing glob. The bad link now stays a link among the other matches, and the task still fails. A fetch sets aside nothing that it has placed. Tests: the first above, and `TestAMissingOutputSetsAsideNothingThatHasJustBeenSaved`.

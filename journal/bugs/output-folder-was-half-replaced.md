@@ -13,3 +13,8 @@ it keeps that as `sublet-unsaved-*`.
 **Cost.** Two renames for each file that `run` replaces. SIGKILL among the renames of a glob, or of a folder of `run`, leaves a part of the new files in place, and the older ones aside.
 
 **Tests.** `TestAnEntryOfAnotherKindLeavesNoMixOfTwoResults`, `TestAMoveThatFailsUndoesThoseBeforeIt`, `TestManyLayTheirFilesInOneFolderAtOnce`.
+
+**Afterwards** the independent test of the fixes found that renaming whole folders had caused two bugs.
+
+- A folder got the mode of the archive's top, which was 1777 for a glob in a task's `/tmp`. It has the mode of any new folder again. Test: `TestASavedFolderHasTheModeOfAnyNewOne`.
+- Of two fetches at once, one lost a rename, took that for a missing output, and set the other's result aside. Fetches into one folder now take turns, by a lock on a file. That needs a file system whose locks reach both. Test: `TestOneHasItsTurnInAFolderAtATime`.

@@ -12,3 +12,5 @@ most pairs of globs, since nearly any two can match one name.
 **Cost.** A file that two outputs have is read twice, to compare them.
 
 **Test.** `TestTwoOutputsWithOneLocalNameAreBothKept`.
+
+**Afterwards** the independent test of the fixes found that `out/` and `out/latest.pt` now clashed if that was a link, since one output keeps it and the other follows it. What is saved now carries the task's name for it, and of one path the followed form wins. `job fetch` keeps no stale copy of it. A path that is spelled once in full and once from the working folder still counts as two. Test: `TestALinkThatOneOutputKeepsAndAnotherFollowsIsSavedFollowed`.

@@ -43,8 +43,9 @@ func keepArchive(left *remains, probe, name, as string, limit grant.Bytes) error
 	}
 	_, takes := container.SplitArchive(name)
 	isGlob := !strings.HasSuffix(name, "/")
+	var badLink error
 	if isGlob {
-		if err := tree.followLinks(takes); err != nil {
+		if badLink, err = tree.followLinks(takes); err != nil {
 			return err
 		}
 	}
@@ -57,7 +58,7 @@ func keepArchive(left *remains, probe, name, as string, limit grant.Bytes) error
 	case listed.Empty() && isGlob:
 		return errMissing
 	}
-	return writeAs(as, listed.Pack)
+	return cmp.Or(writeAs(as, listed.Pack), badLink)
 }
 
 // subtree is the [archive.Tree] beneath one of a container's folders, whose path holds no link.
@@ -75,10 +76,11 @@ func (t subtree) path(name string) string {
 }
 
 // followLinks does so for those that a glob takes, as if each had been named in full. One that names another match stays a link.
-func (t subtree) followLinks(takes func(name string) bool) error {
+// So does one that leads to nothing that can be kept, and bad describes the first of those.
+func (t subtree) followLinks(takes func(name string) bool) (bad, _ error) {
 	infos, err := t.ReadDir(".")
 	if err != nil {
-		return blamed(err)
+		return nil, blamed(err)
 	}
 	for _, info := range infos {
 		name := info.Name()
@@ -87,14 +89,18 @@ func (t subtree) followLinks(takes func(name string) bool) error {
 		}
 		switch target, err := t.follow(name); {
 		case errors.Is(err, errMissing):
-			return unkeepableError{fmt.Errorf("%s is a link to nothing", name)}
+			bad = cmp.Or[error](bad, unkeepableError{fmt.Errorf("%s is a link to nothing", name)})
+			delete(t.followed, name)
+		case errors.As(err, new(unkeepableError)):
+			bad = cmp.Or(bad, fmt.Errorf("%s: %w", name, err))
+			delete(t.followed, name)
 		case err != nil:
-			return fmt.Errorf("%s: %w", name, err)
+			return nil, fmt.Errorf("%s: %w", name, err)
 		case !strings.Contains(target, "/") && target != "." && target != ".." && takes(target):
 			delete(t.followed, name)
 		}
 	}
-	return nil
+	return bad, nil
 }
 
 func (t subtree) follow(link string) (target string, err error) {

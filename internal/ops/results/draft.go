@@ -137,9 +137,16 @@ func (f *Folder) unpack(dir string, p Place, write func(io.Writer) error) error 
 		return err
 	}
 	defer root.Close()
+	made, err := root.Stat(".")
+	if err != nil {
+		return err
+	}
 	packed := PipeFrom(write)
 	defer packed.Close()
 	if err := archive.Unpack(root, packed, archive.Caller); err != nil {
+		return err
+	}
+	if err := f.root.Chmod(dir, made.Mode()); err != nil { // The archive's top may be the task's /tmp, which is open to all.
 		return err
 	}
 	if _, err := io.Copy(io.Discard, packed); err != nil { // Only the end of the read shows that the output is whole.

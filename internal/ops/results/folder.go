@@ -31,10 +31,11 @@ type Folder struct {
 	root     *os.Root
 	setAside atomic.Int64
 	pruned   atomic.Bool
-	laid     map[string]bool // What LayOver has placed.
 
 	mu      sync.Mutex
-	changed map[string]bool // The folders whose names Close syncs.
+	changed map[string]bool   // The folders whose names Close syncs.
+	laid    map[string]string // What has been placed since Open, with the task's name for it.
+	aside   map[string]string // Where in Stale the older entries are that Replace has kept.
 }
 
 // Open opens a folder that exists.
@@ -43,7 +44,7 @@ func Open(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Folder{root: root, laid: map[string]bool{}, changed: map[string]bool{}}, nil
+	return &Folder{root: root, laid: map[string]string{}, aside: map[string]string{}, changed: map[string]bool{}}, nil
 }
 
 // Create is [Open] for a folder that may have to be made.
@@ -79,18 +80,19 @@ func (f *Folder) Close() error {
 
 // Place is where an output goes in a [Folder].
 type Place struct {
-	name  string                  // Of the file or the folder, or of the folder that a glob's matches go into.
-	takes func(entry string) bool // Nil for a file.
-	glob  bool
+	name   string                  // Of the file or the folder, or of the folder that a glob's matches go into.
+	source string                  // The task's name for that.
+	takes  func(entry string) bool // Nil for a file.
+	glob   bool
 }
 
 // PlaceOf takes an output's local name, its name in the spec, and whether that spec packs outputs.
 func PlaceOf(local, output string, pack bool) Place {
-	p := Place{name: path.Clean(local)}
+	p := Place{name: path.Clean(local), source: path.Clean(output)}
 	if pack && container.IsArchive(output) {
 		_, p.takes = container.SplitArchive(output)
 		if p.glob = !strings.HasSuffix(output, "/"); p.glob {
-			p.name = path.Dir(p.name)
+			p.name, p.source = path.Dir(p.name), path.Dir(p.source)
 		}
 	}
 	return p

@@ -47,11 +47,9 @@ func (f *Folder) LayOver(p Place, write func(io.Writer) error) error {
 	}
 	beside := func(kind string) string { return path.Join(path.Dir(d.dir), "sublet-"+kind+"-"+rand.Text()[:8]) }
 	for range mostPlans {
-		o := overlay{Folder: f, replaced: beside("replaced")}
+		o := overlay{Folder: f, place: p, replaced: beside("replaced")}
 		if err = o.lay(arrived, p); o.placed {
-			for _, m := range o.in {
-				f.laid[m.to] = true
-			}
+			f.noteLaid(p, o.in)
 			return err
 		}
 		if raced := errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist); !raced || errors.Is(err, errNotUndone) {
@@ -69,9 +67,11 @@ func (f *Folder) LayOver(p Place, write func(io.Writer) error) error {
 type overlay struct {
 	*Folder
 
+	place    Place
 	replaced string // It has the older files until all new ones are in place. So a kill loses none, and leaves no mix.
 	out, in  []move
 	merged   []mergedFolder // Each comes before those inside it.
+	follows  bool           // A link makes way for what it leads to, which may be a folder.
 	placed   bool
 }
 
@@ -88,7 +88,7 @@ func (o *overlay) lay(arrived string, p Place) error {
 		return err
 	}
 	err := o.plan(move{arrived, p.name})
-	if len(o.in) == 1 { // That is one step as it is.
+	if len(o.in) == 1 && !o.follows { // That is one step as it is.
 		o.out = nil
 	}
 	if err == nil {
@@ -122,12 +122,17 @@ func (o *overlay) plan(m move) error {
 		o.in = append(o.in, m)
 	case was.IsDir() && is.IsDir():
 		return o.merge(m, is, was)
+	case (was.Mode()^is.Mode())&fs.ModeSymlink != 0 && o.laidFrom(m.to) == o.place.sourceOf(m.to):
+		if was.Mode()&fs.ModeSymlink != 0 {
+			o.follows = true
+			o.replace(m)
+		}
 	case was.IsDir():
 		return fmt.Errorf("%s is a folder here, and is none in the output", m.to)
 	case is.IsDir():
 		return obstacleError{m.to, was.Mode()}
 	case !o.hasLaid(m.to):
-		o.out, o.in = append(o.out, move{m.to, path.Join(o.replaced, m.to)}), append(o.in, m)
+		o.replace(m)
 	case !o.same(m.from, m.to):
 		return fmt.Errorf("another output has been saved as %s", m.to)
 	}
@@ -146,6 +151,6 @@ func (o *overlay) merge(m move, is, was fs.FileInfo) error {
 	return err
 }
 
-func (f *Folder) hasLaid(name string) bool {
-	return name != "." && (f.laid[name] || f.hasLaid(path.Dir(name)))
+func (o *overlay) replace(m move) {
+	o.out, o.in = append(o.out, move{m.to, path.Join(o.replaced, m.to)}), append(o.in, m)
 }

@@ -39,7 +39,10 @@ func (d *Draft) Replace(p Place, supersedes bool, write func(io.Writer) error) e
 	in := []move{{arrived, p.name}}
 	switch {
 	case there == nil, supersedes && !p.packed() && !there.IsDir():
-		return f.move(arrived, p.name)
+		if err = f.move(arrived, p.name); err == nil && p.packed() {
+			f.noteLaid(p, in)
+		}
+		return err
 	case p.glob:
 		in, err = f.movesOfEntries(arrived, p.name)
 	case p.packed() && there.IsDir(): // Its owner may have closed it to others.
@@ -56,17 +59,24 @@ func (d *Draft) Replace(p Place, supersedes bool, write func(io.Writer) error) e
 	if err := f.moveAll(slices.Concat(out, in)); err != nil {
 		return err
 	}
-	for _, m := range out {
+	for m := range f.asideAround(in) {
 		if f.prune(m.to, m.from, supersedes) {
 			f.pruned.Store(true)
-		} else {
-			f.setAside.Add(1)
+			f.setAside.Add(-1)
 		}
 	}
+	for _, m := range out {
+		if twice := f.laidFrom(m.from) == p.sourceOf(m.from); twice && f.removeAll(m.to) == nil || f.prune(m.to, m.from, supersedes) {
+			f.pruned.Store(true)
+		} else {
+			f.noteAside(m)
+		}
+	}
+	f.noteLaid(p, in)
 	return nil
 }
 
-// SetAside is for an output that is missing. It moves all that would pass for it to [Stale].
+// SetAside is for an output that is missing. It moves all that is older and would pass for it to [Stale].
 func (f *Folder) SetAside(p Place) error {
 	older, err := f.occupants(p)
 	if obstacle, ok := errors.AsType[obstacleError](err); ok {
@@ -76,7 +86,7 @@ func (f *Folder) SetAside(p Place) error {
 	} else if err != nil && !errors.Is(err, syscall.ENAMETOOLONG) {
 		return err
 	}
-	out, err := f.toStale(older)
+	out, err := f.toStale(slices.DeleteFunc(older, f.hasLaid))
 	if err == nil {
 		err = f.moveAll(out)
 	}

@@ -9,3 +9,5 @@
 **Fix.** [Tickets](../designs/tickets.md), which has the cost and what is left.
 
 **Tests.** `TestACallOnASecretThatWasHeldUpUndoesNoLaterOne`, `TestACancelThatWasHeldUpUndoesNoLaterRetry`, `TestNoCopyThatAProxyDeliversLateUndoesAStopOrACordon`, `test_a_late_copy_of_a_request_undoes_no_later_call`.
+
+**Afterwards** the independent test of the fixes found that a late retry still undid the cancel of one task, which was counted under the task's id. It now counts under the job's, and voids only a retry's ticket. A stream of cancels would then keep a retry out, so after voiding one they wait until it has come again. That costs them up to 2 s if it never does, and each cancel one more read. Tests: `TestARetryThatWasHeldUpUndoesNoLaterCancelOfATask`, `TestAStreamOfCancelsKeepsNoRetryOut`.

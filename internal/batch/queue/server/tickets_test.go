@@ -2,6 +2,8 @@ package server
 
 import (
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -67,4 +69,51 @@ func TestACancelThatWasHeldUpUndoesNoLaterRetry(t *testing.T) {
 	must(api.RetryJob(ctx, &pb.RetryJobRequest{Id: job}))
 	ofJob(s.address)
 	ofTask(s.address)
+}
+
+func TestARetryThatWasHeldUpUndoesNoLaterCancelOfATask(t *testing.T) {
+	ca, ctx := pkitest.New(t), t.Context()
+	s, ads := alone(t, ca, t.TempDir(), false, new(nodeOutput).serve), ca.Credentials(pki.Submitter, "ads")
+	api := remoteAs(ads, s.address).Best()
+	job := must(api.SubmitJob(ctx, queuetest.ArrayOf(2))).GetJob().GetId()
+	retry := heldUp[pb.JobResponse](t, ads, s.address, rpc.JobServiceRetryJobProcedure, &pb.RetryJobRequest{Id: job})
+	must(api.Cancel(ctx, &pb.CancelRequest{Id: job + 1}))
+	retry(s.address)
+}
+
+func TestAStreamOfCancelsKeepsNoRetryOut(t *testing.T) {
+	ca, ctx := pkitest.New(t), t.Context()
+	s, ads := alone(t, ca, t.TempDir(), false, new(nodeOutput).serve), ca.Credentials(pki.Submitter, "ads")
+	api := remoteAs(ads, s.address).Best()
+	job := must(api.SubmitJob(ctx, queuetest.ArrayOf(17))).GetJob().GetId()
+	var begun, cancels sync.WaitGroup
+	var done atomic.Bool
+	defer cancels.Wait()
+	defer done.Store(true)
+	for i := range uint64(16) {
+		begun.Add(1)
+		cancels.Go(func() {
+			for began := sync.OnceFunc(begun.Done); !done.Load(); began() {
+				must(api.Cancel(ctx, &pb.CancelRequest{Id: job + i}))
+			}
+		})
+	}
+	begun.Wait()
+	h := client.HTTPClient(ads.ClientTLSFor(pki.Scheduler), nil)
+	defer h.CloseIdleConnections()
+	retry, held := connect.NewClient[pb.RetryJobRequest, pb.JobResponse](h, "https://"+s.address+rpc.JobServiceRetryJobProcedure), ticket.Wanted
+	for range 5 { // Three do, unless this process stalls for a whole turn.
+		request := connect.NewRequest(&pb.RetryJobRequest{Id: job})
+		request.Header().Set(ticket.Header, held)
+		_, err := retry.CallUnary(ctx, request)
+		if err == nil {
+			return
+		}
+		refusal, refused := errors.AsType[*connect.Error](err)
+		if !refused || refusal.Code() != connect.CodeAborted {
+			t.Fatal(err)
+		}
+		held = refusal.Meta().Get(ticket.Header)
+	}
+	t.Error("each of the retry's tickets was voided")
 }

@@ -11,3 +11,5 @@
 **Cost.** Moving the folder to another disk raises the alert too. A snapshot of a whole disk still raises none: it is bit for bit a queue that lost power, so only refusing work while no broker answers could cover it. Nor does a backup from before 0.5.0, which lacks the file.
 
 **Tests.** `TestARestoredQueueRaisesTheAlarmThoughNoBrokerKnewOfWhatItLacks`.
+
+**Afterwards** the independent test of the fixes found that a backup which was copied over its folder raised none: the file was written in place, and kept its inode. Each start now makes a new file. That still misses a copy which was taken since the last start and is written in place. The time of the last change would catch it, but a `chown` would then raise the alert. Test: `TestABackupThatIsWrittenOverItsFolderCountsAsACopy`.

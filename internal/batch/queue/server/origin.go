@@ -28,8 +28,14 @@ func (o *origin) check(path string) error {
 		return o.settle(path)
 	}
 	actual, unknown := identityOf(path)
-	o.copied.Store(string(written) != actual)
-	return errors.Join(err, unknown)
+	if err := errors.Join(err, unknown); err != nil {
+		return err
+	}
+	if string(written) == actual { // Each start makes a new file, so that a backup which is written over it doesn't match.
+		return o.settle(path)
+	}
+	o.copied.Store(true)
+	return nil
 }
 
 // settle makes the folder count as the original. If a crash undoes that, it is only done again.

@@ -28,3 +28,19 @@ func TestARestoredQueueRaisesTheAlarmThoughNoBrokerKnewOfWhatItLacks(t *testing.
 		t.Error("it counts as restored at every start")
 	}
 }
+
+func TestABackupThatIsWrittenOverItsFolderCountsAsACopy(t *testing.T) {
+	path := t.TempDir() + "/" + originFile
+	copied := func() bool {
+		var o origin
+		must(0, o.check(path))
+		return o.copied.Load()
+	}
+	fresh := copied()
+	backup := must(os.ReadFile(path))
+	restarted := copied()
+	must(0, os.WriteFile(path, backup, 0o600))
+	if restored := copied(); fresh || restarted || !restored {
+		t.Errorf("new: %v, after a restart: %v, after a restore: %v", fresh, restarted, restored)
+	}
+}

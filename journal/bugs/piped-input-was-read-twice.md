@@ -11,3 +11,5 @@
 **Cost.** A node of 0.4.0 ignores the label until it is upgraded.
 
 **Tests.** `TestStoredInputIsAPipeOrAFileAsItsSourceWas`.
+
+**Afterwards** the independent test of the fixes found that the label made a repeat of 0.4.0's `job submit --key` another job. A key's digest now leaves it out. A scheduler of 0.4.0 still counts it, so the command line is best upgraded after the schedulers. Test: `TestAKeyNamesTheSameJobWithOrWithoutTheLabelForAPipe`.

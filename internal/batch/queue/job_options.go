@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -76,10 +77,12 @@ func NewerField(m *pb.SubmitJobRequest) string {
 }
 
 // keyedPart encodes what a repeat with the same key must match. A deadline that was typed as a duration differs each time.
+// The command line adds the label for a pipe by itself, but not in every release.
 func keyedPart(m *pb.SubmitJobRequest) ([]byte, error) {
-	if m.GetFinishBy() != nil {
+	if m.GetFinishBy() != nil || m.GetSpec().GetLabels()[container.StdinLabel] != "" {
 		m = proto.CloneOf(m)
 		m.FinishBy = nil
+		delete(m.GetSpec().GetLabels(), container.StdinLabel)
 	}
 	return proto.MarshalOptions{Deterministic: true}.Marshal(m)
 }

@@ -11,3 +11,5 @@ Found by the independent test of files and the executor.
 **Cost.** A large closure is unpickled once a call. A cache in the main script's globals no longer lasts from call to call, though one in an imported module does.
 
 **Test.** `test_calls_in_one_task_share_no_object`.
+
+**Afterwards** the independent test of the fixes found that this cost can be large: 2,000 calls that read a script's table of 100,000 entries took 21.5 s, against 0.6 s in 0.4.0. Such a table belongs in an imported module.

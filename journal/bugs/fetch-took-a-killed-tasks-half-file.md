@@ -14,3 +14,5 @@ Its files may be cut too, so only a success overwrites anything: otherwise the o
 
 **Tests.** `TestOnlyASuccessReplacesAnOlderResult`, `test_only_a_success_replaces_an_older_file`, `test_a_task_that_was_killed_or_never_began_has_no_whole_result`.
 `TestFetchFailsForAMissingResultAndNoOldFilePassesForIt` expected a failed task's stream to overwrite the older one, and now expects that in `stale/`.
+
+**Afterwards** the independent test of the fixes found that the error of Python's `save` spoke of data that it lacked. It now says that nothing is saved, and how to get what there is. Test: `test_a_task_that_was_killed_or_never_began_has_no_whole_result`.

@@ -59,6 +59,9 @@ class Data(unittest.TestCase):
         with self.assertRaises(sublet.Truncated) as cut:
             next(self.client.results(killed, check=False)).file("f")
         self.assertEqual(cut.exception.data, b"half\n")
+        with self.assertRaisesRegex(sublet.Truncated, "nothing is saved") as cut:
+            self.client.save(next(iter(self.client.tasks(killed))), "f", "unsaved")
+        self.assertEqual((cut.exception.data, Path("unsaved").exists()), (b"", False))
         with self.assertRaisesRegex(sublet.NotFound, "has not run"):
             _ = next(self.client.results(self.client.submit(["no-such-program"], **SMALL), check=False)).stdout
 

@@ -57,6 +57,8 @@ class Call:
     arguments: bytes
     most: int = sys.maxsize
     """The most calls that its task may have. It falls each time that a task dies with it."""
+    crashed: bool = False
+    """Whether it has made a task of its own exit with an error. Only then does it get the executor's retries."""
     unread: int = 0
     """How often its task's results could not be read."""
 

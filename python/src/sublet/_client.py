@@ -356,7 +356,11 @@ class Client:
     def save(self, task: Task, name: str, to: str | os.PathLike[str]) -> None:
         """Writes such an output to a path as it comes. A folder, or the matches of a glob, become a new folder there."""
         read = partial(self._copy, task, _file_of(task, name))
-        save(name, is_archive(name) and self.job(task.job).pack_outputs, Path(to), read, succeeded=task.state == "succeeded")
+        try:
+            save(name, is_archive(name) and self.job(task.job).pack_outputs, Path(to), read, succeeded=task.state == "succeeded")
+        except Truncated as cut:
+            cut.args, cut.data = (f"{cut}; nothing is saved, but file() and 'sublet job fetch' give what there is",), b""
+            raise
 
     def set_secret(self, name: str, value: Content, *, team: str = "") -> None:
         """Adds one of the team's secrets, or replaces its value for the attempts that start from now on."""
@@ -435,7 +439,7 @@ class Client:
         try:
             self._copy(task, which, pieces.append)
         except Truncated as cut:
-            cut.data = b"".join(pieces)
+            cut.args, cut.data = (f"{cut}; this error's data has what there is",), b"".join(pieces)
             raise
         return b"".join(pieces)
 
@@ -469,9 +473,9 @@ class Client:
                     write(piece)
                     offset += len(piece)
         if dropped:
-            raise Truncated(f"{what}: the node dropped {dropped} bytes; this error's data has the rest")
+            raise Truncated(f"{what}: the node dropped {dropped} bytes")
         if "file" in which and _was_killed(task):
-            raise Truncated(f"{what}: it may be cut, since the task was killed ({task.end}); this error's data has what there is")
+            raise Truncated(f"{what}: it may be cut, since the task was killed ({task.end})")
 
 
 @contextmanager

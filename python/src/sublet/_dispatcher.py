@@ -138,7 +138,10 @@ class Dispatcher:
         return ended
 
     def _take(self) -> tuple[bytes, list[Batch]]:
-        """Returns the next job's tasks, and the function that they share. A large call is alone, since it may be refused."""
+        """Returns the next job's tasks, and the function that they share. A large call is alone, since it may be refused.
+
+        So is one that has crashed, since its job has retries.
+        """
         unfinished = sum(map(len, self._jobs.values()))
         wanted = max(self._running, LEAST_WORKERS)  # So many wait at the scheduler, which fills an idle pool in a few doublings.
         room = min(self._running + wanted, self._max_workers) - unfinished
@@ -154,16 +157,13 @@ class Dispatcher:
             shared, size = first.pickled, 0
             while self._waiting and len(batches) < room and size < _JOB_BYTES:
                 batch = take_batch(self._waiting, self._sizer.seconds(self._waiting), shared)
-                if (
-                    batches
-                    and batch.calls
-                    and (batch.size > SMALL or (len(shared) > SMALL and batch.calls[0].function.pickled is not shared))
-                ):
+                alone = batch.size > SMALL or any(call.crashed for call in batch.calls[:1])
+                if batches and batch.calls and (alone or (len(shared) > SMALL and batch.calls[0].function.pickled is not shared)):
                     self._waiting.extendleft(reversed(batch.calls))
                     break
                 if batch.calls:
                     batches.append(batch)
-                    size += _JOB_BYTES if batch.size > SMALL else batch.size
+                    size += _JOB_BYTES if alone else batch.size
         return shared, batches
 
     def _send(self) -> bool:
@@ -175,6 +175,8 @@ class Dispatcher:
             files = {**(self._options.get("files") or {}), _worker.PROGRAM: program(), _worker.SETUP: setup}
             tasks = [TaskInput(files={_worker.CALLS: batch.pickled(shared)}) for batch in batches]
             options = self._options | {"files": files, "tasks": tasks, "outputs": [_worker.RESULTS], "key": secrets.token_hex(16)}
+            if (retries := options.get("retries") or 0) > 0:  # They would also repeat a task for an exception, with all of its calls.
+                options["retries"] = retries - 1 if batches[0].calls[0].crashed else 0
             client = _Repeating(self._client, self._persist)
             self._jobs[self._persist(lambda: client.submit(self._command, **options))] = dict(enumerate(batches))
         except Exception as error:  # noqa: BLE001 - The futures raise it.
@@ -229,7 +231,10 @@ class Dispatcher:
             raise BrokenExecutor(f"its job {task.job} was cancelled")
         if task.end and task.end.reason == "failed_to_start":
             raise BrokenExecutor(f"task {task.id}, which was to run {self._command[0]}, could not start: {task.end.detail}")
-        if len(calls) == 1:
+        exited = task.end and task.end.reason == "exited" and task.end.exit_code != 0
+        if len(calls) == 1 and exited and self._options.get("retries") and not calls[0].crashed:
+            calls[0].crashed = True
+        elif len(calls) == 1:
             failure = CallFailed(f"task {task.id} ended before the call returned ({task.end}); see 'sublet logs {task.id}'")
             failure.task = task
             raise failure

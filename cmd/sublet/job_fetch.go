@@ -54,11 +54,11 @@ func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
 	if err != nil {
 		return errors.Join(err, c.folder.Close())
 	}
-	defer endTurn()
 	if c.draft, err = c.folder.Draft(results.Place{}); err == nil {
 		err = c.saveTasks(ctx, r)
 		c.draft.Close()
 	}
+	endTurn()
 	return errors.Join(err, c.folder.Close())
 }
 

@@ -80,11 +80,15 @@ class Executor(unittest.TestCase):
 
     def test_retries_repeat_a_call_that_crashes_and_no_task_for_an_exception(self) -> None:
         with sublet.Client() as client:
+
+            def attempts() -> list[int]:
+                return sorted(1 + task.retries for job in client.jobs(name="retries") for task in client.tasks(job))
+
             with executor(name="retries", retries=2, retry_delay=0.01) as pool:
                 self.assertRaises(ValueError, list, pool.map(int, "1x", chunksize=2))
-                self.assertEqual([job.retries for job in client.jobs(name="retries")], [0])
+                self.assertEqual(attempts(), [1])
                 self.assertRaisesRegex(sublet.CallFailed, "exit code 3", pool.submit(os._exit, 3).result)
-            self.assertEqual(sorted(job.retries for job in client.jobs(name="retries")), [0, 0, 1])
+            self.assertEqual(attempts(), [1, 1, 2])
 
     def test_calls_in_one_task_share_no_object(self) -> None:
         class Model:

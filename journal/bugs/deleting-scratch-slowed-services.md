@@ -16,4 +16,12 @@ In the one run after that, on a less loaded machine, the service never missed it
 **Cost.** Beside that service the agent gets 0.08 cores, so the deletion takes minutes. Output and checkpoints are slower on a busy node, and a small idle one. A short disk recovers more slowly, and may cost all of the node's batch.
 Dropping a running container's cache, and removing an old log, do not rest.
 
-**Tests.** `TestDeletingScratchSpaceTakesAtMostHalfOfTheIdleCPU`, `TestEachKindOfWorkForBatchAsksWhatTheServicesCanSpare`, `TestMeasuringRestsWhileTheServicesCanSpareNothing`, `TestAllWorkTogetherTakesWhatIsSpareAndNeverStandsStill`, `TestARemovalHarmsNothingThatIsLinkedOrOpenElsewhere`.
+**Tests.** `TestDeletingScratchSpaceTakesAtMostHalfOfTheIdleCPU`, `TestEachKindOfWorkForBatchAsksWhatTheServicesCanSpare`, `TestAllWorkTogetherTakesWhatIsSpareAndNeverStandsStill`, `TestARemovalHarmsNothingThatIsLinkedOrOpenElsewhere`.
+
+## What the independent test of the fix found
+
+| Bug | Fix |
+| --- | --- |
+| Beside a service at 60%, tasks made files faster than the agent might delete them. The disk reached its reserve, and all batch was killed | A node takes no work while three deletions are slow, and a short disk gives the agent a core. `TestANodeTakesNoWorkWhileEndedTasksFilesPileUp` |
+| A count that rested could not find a writer of 25 MiB a second in time, so its bystanders were killed | That part is undone, with its test. Measuring does not rest, and takes a twentieth of the time at most, as before |
+| Beside a service at 72% of 2 cores, 100 MiB of output took 47 s, for 4. The least share was the same on a node of any size | The least is now a sixteenth of the idle CPU. On so small a node the cost mostly stays |

@@ -1,4 +1,4 @@
-// Package chore holds the work that an agent does for batch, such as deleting, measuring, packing and copying its files, to the CPU
+// Package chore holds the work that an agent does for batch, such as deleting, packing and copying its files, to the CPU
 // that the services can spare.
 //
 // That work keeps the agent's own priority, and rests between short pieces. A thread at idle priority would be starved while it held
@@ -23,7 +23,7 @@ type pacer struct {
 	used  func() time.Duration
 	began time.Time
 
-	freeUntil, rested atomic.Int64 // Durations, the first since began.
+	freeUntil atomic.Int64 // A duration since began.
 
 	turn        chan struct{} // Its holder may touch the fields below, and rests with it. So the others wait in line.
 	at          time.Duration
@@ -46,9 +46,7 @@ func Yield() {
 		return
 	}
 	p.turn <- struct{}{}
-	rest := p.restDue()
-	time.Sleep(rest)
-	p.rested.Add(int64(rest))
+	time.Sleep(p.restDue())
 	p.freeUntil.Store(int64(time.Since(p.began) + slice))
 	<-p.turn
 }
@@ -59,12 +57,4 @@ func (p *pacer) restDue() time.Duration {
 	p.savedOrOwed = min(max(p.savedOrOwed+earned-(used-p.usedThen), -mostSaved), mostSaved)
 	p.at, p.usedThen = now, used
 	return min(max(0, time.Duration(float64(-p.savedOrOwed)/cores)), longestRest)
-}
-
-// Rested returns how long work has rested so far.
-func Rested() time.Duration {
-	if p := process.Load(); p != nil {
-		return time.Duration(p.rested.Load())
-	}
-	return 0
 }

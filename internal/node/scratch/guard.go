@@ -13,7 +13,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/chore"
 	"sublet.example/sublet/internal/node/proc"
 )
 
@@ -88,7 +87,7 @@ func (g *Guard) settledCount() count {
 // Check kills the containers that hold more scratch space than they may, or have lost it. It can be slow. Call it about once
 // a second, from one goroutine, with a fresh reading of the disk.
 func (g *Guard) Check(free Room, users []User) {
-	if began, rested := time.Now(), chore.Rested(); g.due(free, began) {
+	if began := time.Now(); g.due(free, began) {
 		g.roomiest, g.fullest, g.countedAt = free, Room{}, began
 		now := count{free: free, held: map[container.ID]Room{}}
 		for _, u := range users {
@@ -96,7 +95,7 @@ func (g *Guard) Check(free Room, users []User) {
 		}
 		now.at = time.Now()
 		g.counts.Store(&[2]count{now, g.settledCount()})
-		g.restUntil = began.Add(countShare * (time.Since(began) - max(0, chore.Rested()-rested)))
+		g.restUntil = began.Add(countShare * time.Since(began))
 	}
 	last, err := g.Disk.faults.last() // After the count, so that one which filled the disk itself ends by that name.
 	for _, u := range users {
@@ -142,7 +141,6 @@ func measureTree(dir string, unnamed, bound grant.Bytes) (held Room, err error) 
 	written := unnamed
 	seen := map[proc.Inode]bool{} // A file may have several names, or be moved ahead of the count.
 	err = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-		chore.Yield()
 		var info fs.FileInfo
 		if err == nil {
 			info, err = entry.Info()

@@ -9,9 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
-
-	"sublet.example/sublet/internal/base/chore"
 )
 
 func TestARemovalHarmsNothingThatIsLinkedOrOpenElsewhere(t *testing.T) {
@@ -40,13 +37,5 @@ func TestARemovalHarmsNothingThatIsLinkedOrOpenElsewhere(t *testing.T) {
 	read, _ := io.ReadAll(open)
 	if len(kept) != len(content) || len(target) != len(content) || len(read) != len(content) {
 		t.Errorf("a second link has %d bytes, a link's target %d, and an open file %d", len(kept), len(target), len(read))
-	}
-}
-
-func TestMeasuringRestsWhileTheServicesCanSpareNothing(t *testing.T) {
-	began := time.Now()
-	defer chore.Pace(func() float64 { return 0 }, func() time.Duration { return time.Since(began) })()
-	if _, err := measureTree(t.TempDir(), 0, 1<<30); err != nil || chore.Rested() == 0 {
-		t.Errorf("it rested for %v: %v", chore.Rested(), err)
 	}
 }

@@ -72,7 +72,7 @@ func (d *Driver) scratchUser(t *task) scratch.User {
 // CheckScratch is [scratch.Guard.Check]. It also keeps long logs from holding the node closed: no container ends there, so
 // nothing else would drop them.
 func (d *Driver) CheckScratch(free scratch.Room) {
-	if room := d.room.Load(); room != nil && *room < 0 {
+	if d.DiskShort() {
 		d.logs.DropLong()
 	}
 	d.inputs.Trim()
@@ -99,6 +99,12 @@ func (d *Driver) DiskHung() string { return d.disk.Stalled(scratch.HungAfter) }
 
 // NoteRoom takes how much the disk has free above its reserve, which is negative once it is short. Any goroutine may call it.
 func (d *Driver) NoteRoom(room grant.Bytes) { d.room.Store(&room) }
+
+// DiskShort reports whether the disk is under its reserve. Any goroutine may call it.
+func (d *Driver) DiskShort() bool {
+	room := d.room.Load()
+	return room != nil && *room < 0
+}
 
 // NoteShortage starts [scratch.Guard.Filler]. Call it before batch is killed for a short disk. It does not wait for the count,
 // and any goroutine may call it.

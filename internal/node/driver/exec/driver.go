@@ -115,6 +115,7 @@ type Driver struct {
 	// starts or ends from queueing ahead of it, with a thread each.
 	starts, removals turnstile
 	work             sync.WaitGroup // Removals under way.
+	slowRemovals     atomic.Int32   // Of scratch space, that have taken slowRemoval so far.
 	starting         underWay       // Containers that would not outlive this process yet.
 
 	counts    sync.Map                 // The keys are the *usageCount that sampleAll reads.

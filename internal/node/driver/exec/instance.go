@@ -161,7 +161,16 @@ func (i *instance) Tidy(end container.End) {
 	d.removals.leave()
 }
 
+// A node takes no work while it has more than mostSlowRemovals. On a busy node, batch can make files faster than the agent may delete them.
+const slowRemoval, mostSlowRemovals = 5 * time.Second, 2
+
 func (d *Driver) removeScratch(id container.ID) {
+	slow := time.AfterFunc(slowRemoval, func() { d.slowRemovals.Add(1) })
+	defer func() {
+		if !slow.Stop() {
+			d.slowRemovals.Add(-1)
+		}
+	}()
 	dir, began := d.cfg.scratch(id), time.Now()
 	leave := func() bool { return d.closing.Load() && time.Since(began) > closeWithin } // The next agent goes on with it.
 	if _, err := os.Lstat(filepath.Join(dir, scratch.UpperDir)); err == nil && d.cfg.Access.Images != nil {

@@ -37,7 +37,11 @@ func (d *Driver) CantStart() string {
 	if why := d.cantStart.Load(); why != nil {
 		return *why
 	}
-	return cmp.Or(d.disk.Stalled(scratch.SlowAfter), d.scratch.Evicting())
+	why := cmp.Or(d.disk.Stalled(scratch.SlowAfter), d.scratch.Evicting())
+	if why == "" && d.slowRemovals.Load() > mostSlowRemovals {
+		return "it is still deleting the files of containers that have ended"
+	}
+	return why
 }
 
 // noteFailure acts on [evidence.nodesFailure]. Such work is run again, and a node that fails at once always has room, so it would

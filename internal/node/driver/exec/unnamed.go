@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/chore"
 	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/internal/node/scratch"
 )
@@ -36,7 +35,6 @@ func unnamedSize(t *task, dir string) (size grant.Bytes) {
 			}
 		}
 		for s, err := range proc.HeldFiles(pid, true) {
-			chore.Yield()
 			if err == nil && s.Nlink == 0 && mounts[s.Mnt_id] && !seen[file{s.Mnt_id, s.Ino}] {
 				seen[file{s.Mnt_id, s.Ino}], size = true, size+scratch.Written(int64(s.Size), int64(s.Blocks))
 			}

@@ -13,7 +13,8 @@ import (
 // So the gate compares the members' histories:
 //
 //  1. Logs that differ only as Raft's own do are left to Raft.
-//  2. Otherwise, a disk that most members contradict counts as empty. Its member sets it aside, and copies from the others.
+//  2. Otherwise, a disk that most voters contradict counts as empty. Its member sets it aside, and copies from the others.
+//     A member that lags, is waived or is only vouched for contradicts nobody, but is still one of the voters.
 //  3. With no such majority, a person must choose.
 
 var errForked = errors.New("it holds a history that the other members have given up, as after a restore")
@@ -63,27 +64,44 @@ func (s Standing) doubtedBy(own Standing, all []Standing) bool {
 	return !s.settled() && (forked(own, s) || slices.ContainsFunc(all, func(o Standing) bool { return o.settled() && forked(o, s) }))
 }
 
-// outvoted reports whether most of a cluster's members show that s has a history which was given up.
-func (s Standing) outvoted(all []Standing, members int) bool {
-	if s.History == nil {
+// votersAmong counts the members that have a vote by any of the standings.
+func votersAmong(members []Peer, by []Standing) int {
+	return count(members, func(p Peer) bool { return slices.ContainsFunc(by, func(s Standing) bool { return s.Votes(p.Name) }) })
+}
+
+// outvoted reports whether most voters hold one history, which contradicts that of s.
+func (s Standing) outvoted(all []Standing, members []Peer) bool {
+	rivals := slices.DeleteFunc(slices.Clone(all), func(o Standing) bool { return !forked(s, o) })
+	// What a running member has committed is no old disk's, however many say otherwise.
+	if s.settled() && slices.ContainsFunc(rivals, func(o Standing) bool { return parting(s, o) <= s.History.Committed }) {
 		return false
 	}
-	rivals := count(all, func(o Standing) bool { return parting(s, o) != 0 || refounded(s, o) || o.Phase == vouchedFor })
-	if 2*rivals > members && slices.ContainsFunc(all, func(o Standing) bool { return forked(s, o) }) {
-		// What a running member has committed is no old disk's, however many say otherwise.
-		return !s.settled() || !slices.ContainsFunc(all, func(o Standing) bool { return forked(s, o) && parting(s, o) <= s.History.Committed })
-	}
-	// Its reigns may all lie past the end of the others' logs. But of any majority, one has each committed entry.
-	lacking := count(all, func(o Standing) bool {
-		return o.Cluster == s.Cluster && o.Last.Index < s.History.Committed && (o.settled() && o.Votes(o.Name) || o.Phase == vouchedFor)
+	rest := slices.DeleteFunc(slices.Clone(all), func(o Standing) bool { return o.Name == s.Name })
+	return slices.ContainsFunc(rivals, func(r Standing) bool {
+		voters := votersAmong(members, all)
+		if r.Phase == Leading { // Its seats are the present ones, so a replacement that only s knows of adds no voter.
+			voters = max(votersAmong(members, rest), len(s.Voters()))
+		}
+		return 2*count(rivals, func(o Standing) bool { return r.Votes(o.Name) && !forked(r, o) }) > voters
 	})
-	return s.Phase == Starting && 2*lacking > members
+}
+
+// unshared reports whether a starting member has a committed entry that most voters lack, though of any majority one should have it.
+// That is all that shows of another history if its known reigns lie past the end of the others' logs.
+func (s Standing) unshared(all []Standing, members []Peer, keeper string) bool {
+	if s.History == nil || s.Phase != Starting {
+		return false
+	}
+	lacking := count(all, func(o Standing) bool {
+		return o.Cluster == s.Cluster && o.Last.Index < s.History.Committed && (o.settled() && o.Votes(o.Name) || o.Phase == vouchedFor && s.Name == keeper)
+	})
+	return 2*lacking > votersAmong(members, all)
 }
 
 // outvotedLocked returns the other members whose disks count as empty, or errForked if this one's does.
 func (g *gate) outvotedLocked(own Standing) (names []string, _ error) {
-	others, all := g.othersLocked(own), []Standing{own}
-	for _, p := range others {
+	members, all := append(g.namedLocked(own), Peer{Name: g.self}), []Standing{own}
+	for _, p := range g.othersLocked(own) {
 		if a, answered := g.answers[p.Name]; answered {
 			all = append(all, a)
 		}
@@ -91,7 +109,7 @@ func (g *gate) outvotedLocked(own Standing) (names []string, _ error) {
 	var rest []Standing
 	for i, s := range all {
 		switch {
-		case !s.outvoted(all, len(others)+1):
+		case !s.outvoted(all, members):
 			rest = append(rest, s)
 		case i == 0:
 			return nil, errForked
@@ -104,6 +122,10 @@ func (g *gate) outvotedLocked(own Standing) (names []string, _ error) {
 			return nil, fmt.Errorf("%s and %s hold different histories, as from before and after a restore: "+
 				"empty the data folder of the one that is wrong", rest[j].Name, a.Name)
 		}
+	}
+	if i := slices.IndexFunc(rest, func(s Standing) bool { return s.unshared(all, members, g.self) }); i >= 0 {
+		return nil, fmt.Errorf("%s has committed entries that most members lack, so they may hold different histories: "+
+			"if its data folder is from before a restore, empty it", rest[i].Name)
 	}
 	return names, nil
 }

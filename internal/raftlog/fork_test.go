@@ -74,13 +74,18 @@ func TestADiskOfAHistoryThatWasGivenUpIsCopiedAgain(t *testing.T) {
 	}
 }
 
-func TestADiskOfAHistoryThatWasGivenUpIsCopiedAgainWhileAMemberIsDown(t *testing.T) {
+func TestADiskOfAHistoryThatWasGivenUpWaitsForTheMemberThatIsDown(t *testing.T) {
 	c, w, old := givenUp(t, 3, "a", "b", "c")
 	c.Kill("c")
 	c.Await("the pact", func() bool { return c.Member("a").Standing().Vouches() })
 	c.Kill("b")
 	old["b"]()
 	c.Start("b")
+	c.Await("b to say why it waits", func() bool { return strings.Contains(c.Member("b").Standing().Waiting, "different histories") })
+	if c.Member("b").Standing().SetAside {
+		t.Error("its folder was set aside on the word of one member")
+	}
+	c.Start("c")
 	checkOn(c, w, "b")
 }
 

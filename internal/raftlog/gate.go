@@ -61,6 +61,11 @@ func (g *gate) others(own Standing) []Peer {
 }
 
 func (g *gate) othersLocked(own Standing) []Peer {
+	return slices.DeleteFunc(g.namedLocked(own), func(p Peer) bool { return slices.Contains(g.waived, p.Name) })
+}
+
+// namedLocked returns the other members, with those that are waived.
+func (g *gate) namedLocked(own Standing) []Peer {
 	known := []Standing{own}
 	for _, name := range slices.Sorted(maps.Keys(g.answers)) {
 		if a := g.answers[name]; own.Cluster == 0 || a.Cluster == own.Cluster {
@@ -79,7 +84,7 @@ func (g *gate) othersLocked(own Standing) []Peer {
 	return slices.DeleteFunc(append(named, g.callers...), func(p Peer) bool {
 		seen := skip[p.Name]
 		skip[p.Name] = true
-		return seen || slices.Contains(g.waived, p.Name)
+		return seen
 	})
 }
 

@@ -96,7 +96,7 @@ func (l *Log) saveCommitted(e *engine) {
 		committed := e.CommitIndex()
 		saved := l.disk.history()
 		if slices.ContainsFunc(saved.Reigns, func(r Reign) bool { return saved.Committed < r.Index && r.Index <= committed }) {
-			_ = l.disk.relabel(func(next *label) { next.Committed = committed }) // A failed write stops the member, and says why.
+			_ = l.disk.relabel(func(next *label) { next.Committed = max(next.Committed, committed) }) // A failed write stops the member, and says why.
 		}
 	}
 }

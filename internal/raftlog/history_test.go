@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hashicorp/raft"
@@ -17,15 +18,14 @@ func TestTheGateSetsAsideOnlyAHistoryThatRaftCouldNotReplace(t *testing.T) {
 		own  History
 		want error
 	}{
-		"a part of it":                {History{Reigns: live.Reigns[:1], Last: Position{2, 9}, Committed: 9}, nil},
-		"more of it":                  {History{Reigns: live.Reigns, Last: Position{4, 60}, Committed: 50}, nil},
-		"a snapshot of 0.4.0":         {History{Reigns: []Reign{reign(4, 30, unknownReign)}, Last: Position{4, 40}, Committed: 30}, nil},
-		"a tail":                      {History{Reigns: []Reign{reign(2, 2, 20), reign(3, 8, 30)}, Last: Position{3, 70}, Committed: 7}, nil},
-		"a tail that was committed":   {History{Reigns: live.Reigns[:1], Last: Position{2, 30}, Committed: 10}, errForked},
-		"the same positions":          {History{Reigns: []Reign{reign(2, 2, 20), reign(4, 10, 41)}, Last: Position{4, 50}, Committed: 2}, errForked},
-		"the same, written by 0.4.0":  {History{Reigns: []Reign{reign(2, 2, 20), reign(4, 10, unmarkedReign)}, Last: Position{4, 50}, Committed: 2}, errForked},
-		"a later term":                {History{Reigns: []Reign{reign(2, 2, 20), reign(7, 12, 70)}, Last: Position{7, 20}, Committed: 2}, errForked},
-		"a snapshot past all the log": {History{Reigns: []Reign{reign(9, 900, unknownReign)}, Last: Position{9, 950}, Committed: 900}, errForked},
+		"a part of it":               {History{Reigns: live.Reigns[:1], Last: Position{2, 9}, Committed: 9}, nil},
+		"more of it":                 {History{Reigns: live.Reigns, Last: Position{4, 60}, Committed: 50}, nil},
+		"a snapshot of 0.4.0":        {History{Reigns: []Reign{reign(4, 30, unknownReign)}, Last: Position{4, 40}, Committed: 30}, nil},
+		"a tail":                     {History{Reigns: []Reign{reign(2, 2, 20), reign(3, 8, 30)}, Last: Position{3, 70}, Committed: 7}, nil},
+		"a tail that was committed":  {History{Reigns: live.Reigns[:1], Last: Position{2, 30}, Committed: 10}, errForked},
+		"the same positions":         {History{Reigns: []Reign{reign(2, 2, 20), reign(4, 10, 41)}, Last: Position{4, 50}, Committed: 2}, errForked},
+		"the same, written by 0.4.0": {History{Reigns: []Reign{reign(2, 2, 20), reign(4, 10, unmarkedReign)}, Last: Position{4, 50}, Committed: 2}, errForked},
+		"a later term":               {History{Reigns: []Reign{reign(2, 2, 20), reign(7, 12, 70)}, Last: Position{7, 20}, Committed: 2}, errForked},
 	} {
 		g, answers := newGate("a", three), map[string]Standing{}
 		for _, p := range three[1:] {
@@ -35,6 +35,74 @@ func TestTheGateSetsAsideOnlyAHistoryThatRaftCouldNotReplace(t *testing.T) {
 		if _, _, err := g.pass(Standing{Name: "a", Cluster: 9, Phase: Starting, Last: c.own.Last, History: &c.own}); !errors.Is(err, c.want) {
 			t.Errorf("with %s: got %v, want %v", name, err, c.want)
 		}
+	}
+}
+
+func TestOnlyMostVotersWhoContradictADiskSetItAside(t *testing.T) {
+	five := append(slices.Clone(three), Peer{"d", "d.test:1"}, Peer{"e", "e.test:1"})
+	with := func(phase Phase, last Position, committed uint64, reigns ...Reign) Standing {
+		return Standing{Cluster: 9, Phase: phase, Last: last, Seats: seatsOf(configurationOf(five)), History: &History{Reigns: reigns, Last: last, Committed: committed}}
+	}
+	first := reign(2, 2, 20)
+	good := with(Starting, Position{4, 50}, 10, first, reign(4, 10, 40))
+	old := with(Starting, Position{4, 50}, 10, first, reign(4, 10, 41))
+	older := with(Starting, Position{4, 50}, 10, first, reign(4, 10, 42))
+	past := with(Starting, Position{9, 950}, 900, reign(9, 900, unknownReign))
+	live := with(Following, good.Last, 50, good.History.Reigns...)
+	lags, tail := with(Following, Position{2, 9}, 9, first), with(Following, Position{2, 12}, 9, first)
+	vouched := Standing{Cluster: 9, Phase: vouchedFor, Last: Position{4, 20}}
+	for name, c := range map[string]struct {
+		all    []Standing // Of a, b and so on.
+		waived []string
+		want   string
+	}{
+		"two lag, and two are waived":             {[]Standing{good, lags, lags}, []string{"d", "e"}, "starts"},
+		"two have a tail, and two are waived":     {[]Standing{good, tail, tail}, []string{"d", "e"}, "starts"},
+		"two are old, and two are waived":         {[]Standing{good, old, old}, []string{"d", "e"}, "waits"},
+		"one is old, and two are vouched for":     {[]Standing{good, old, live, vouched, vouched}, nil, "waits"},
+		"one is old, and two have a tail":         {[]Standing{good, old, tail, tail, live}, nil, "waits"},
+		"three contradict it, and one another":    {[]Standing{good, old, old, older}, nil, "waits"},
+		"its snapshot is past all the other logs": {[]Standing{past, live, live, live, live}, nil, "waits"},
+		"three contradict it":                     {[]Standing{old, live, live, good}, nil, "is set aside"},
+	} {
+		g, answers := newGate("a", five), map[string]Standing{}
+		for i, s := range c.all {
+			s.Name = five[i].Name
+			answers[s.Name] = s
+		}
+		own := answers["a"]
+		delete(answers, "a")
+		g.hear(answers)
+		for _, gone := range c.waived {
+			g.waive(gone)
+		}
+		_, _, err := g.pass(own)
+		got := "fails"
+		switch {
+		case err == nil:
+			got = "starts"
+		case errors.Is(err, errForked):
+			got = "is set aside"
+		case strings.Contains(err.Error(), "different histories"):
+			got = "waits"
+		}
+		if got != c.want {
+			t.Errorf("%s: it %s (%v), want that it %s", name, got, err, c.want)
+		}
+	}
+}
+
+func TestARemovalThatWasGivenUpDoesNotPassForATail(t *testing.T) {
+	d := foundWith(t, t.TempDir())
+	defer func() { check(t, d.close()) }()
+	without := configurationOf(three[:2])
+	check(t, d.StoreLog(&raft.Log{Index: 2, Term: 2, Type: raft.LogNoop, Data: []byte{7: 20}}))
+	check(t, d.StoreLog(&raft.Log{Index: 3, Term: 2, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(without)}))
+	a := &applier{disk: d, roll: roll{Members: namesOf(configurationOf(three))}}
+	a.StoreConfiguration(3, without)
+	live := &History{Reigns: []Reign{reign(2, 2, 20), reign(3, 3, 30)}, Last: Position{3, 9}, Committed: 9}
+	if own := d.history(); !forked(Standing{History: own}, Standing{History: live}) {
+		t.Errorf("Raft would drop the removal from %+v, and leave the label %+v", own, d.label)
 	}
 }
 

@@ -108,16 +108,17 @@ func (a *applier) StoreConfiguration(index uint64, c raft.Configuration) {
 			next.Removed = append(next.Removed, name)
 		}
 	}
-	a.setRoll(next)
+	a.setRoll(next, index)
 	a.changed.Fire()
 	a.applied.Store(index)
 }
 
 // setRoll also saves the removed names in the label, where a starting member can find them.
-func (a *applier) setRoll(r roll) {
+// The same write says that their removal is committed, or a history that was given up could pass for a tail, and leave its names behind.
+func (a *applier) setRoll(r roll, committed uint64) {
 	a.roll = r
 	if len(r.Removed) > len(a.disk.standing().Removed) {
-		_ = a.disk.relabel(func(l *label) { l.Removed = r.Removed }) // A failure has stopped the member.
+		_ = a.disk.relabel(func(l *label) { l.Removed, l.Committed = r.Removed, max(l.Committed, committed) }) // A failure has stopped the member.
 	}
 }
 
@@ -139,7 +140,7 @@ func (a *applier) Restore(from io.ReadCloser) error {
 	if err != nil {
 		return a.stop(fmt.Errorf("read the snapshot: %w", err))
 	}
-	a.setRoll(r)
+	a.setRoll(r, 0) // The snapshot itself shows what is committed.
 	a.applied.Store(0)
 	return nil
 }

@@ -13,4 +13,4 @@ Three leads of that review were right, and are fixed too. After 10 s of `SlowDow
 
 **Tests.** `TestNoStraySuccessPassesForAWriteOrAListing`, `TestAReplyToARangeMustBeThatRange`, `TestThrottlingUsesUpNoPatienceForAFault`, `TestABadStoreIsRefusedByName`.
 
-**Afterwards** the independent test of the fixes found that `credentials=role` got no keys, against a stand-in. The library asks for them through the bucket's own client, which now refused the answers. The role has a client of its own. Test: `TestARolesKeysNeedNotComeInTheFormOfS3`. Neither ran against Amazon.
+**Afterwards** the independent test of the fixes found that `credentials=role` got no keys, against a stand-in. The library asks for them through the bucket's own client, which now refused the answers. The role has a client of its own. Test: `TestARolesKeysNeedNotComeInTheFormOfS3`. Neither ran against Amazon. The case that showed it builds its own client, so it can't show the fix.

@@ -47,6 +47,13 @@ class Data(unittest.TestCase):
         self.assertTrue((self.dir / "matches/near").read_bytes() == (source / "deep/large").read_bytes())
         self.assertRaisesRegex(sublet.InvalidArgument, "is there already", self.client.save, task, "in/", source)
 
+    def test_a_glob_that_takes_a_dangling_link_fails_its_task_and_keeps_all_matches(self) -> None:
+        job = self.client.submit(["sh", "-c", "echo 1 >m-file; ln -s /no/where m-link"], outputs=["m-*"], **SMALL)
+        (task,) = self.client.tasks(self.client.wait(job, check=False))
+        self.assertEqual(task.end and task.end.reason, "bad_output")
+        self.client.save(task, "m-*", self.dir / "m")
+        self.assertEqual(((self.dir / "m/m-file").read_text(), os.readlink(self.dir / "m/m-link")), ("1\n", "/no/where"))
+
     def test_files_that_fit_only_one_by_one_go_to_the_store(self) -> None:
         for shared, count in ((600_000, 1), (0, 16)):
             parts = [os.urandom(900_000) for _ in range(count)]

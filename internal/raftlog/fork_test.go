@@ -206,7 +206,8 @@ func TestTheFirstMemberDoesNotLeadOnItsDiskFromWhenItWasAlone(t *testing.T) {
 	startAlone(c, "a")
 	c.Await("it to wait, or to stop", func() bool {
 		own := c.Member("a").Standing()
-		return strings.Contains(own.Waiting, "no answer from c") || own.Phase == raftlog.Stopped
+		shunned := strings.Contains(own.Waiting, "its pact is over") // On a slow machine, b and c have had time to make one.
+		return strings.Contains(own.Waiting, "no answer from c") || shunned || own.Phase == raftlog.Stopped
 	})
 	c.Kill("a")
 	c.Start("a", "c")

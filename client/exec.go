@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -55,9 +54,12 @@ func (e *Exec) Run(ctx context.Context) (exitCode int32, _ error) {
 	}
 	r := &runningExec{e, created.GetExecId()}
 	ctx, stop := context.WithCancelCause(ctx)
-	closeOnce := sync.OnceFunc(func() { r.close(context.WithoutCancel(ctx)) })
-	context.AfterFunc(ctx, closeOnce)
-	defer closeOnce()
+	closed := make(chan struct{})
+	context.AfterFunc(ctx, func() {
+		defer close(closed)
+		r.close(context.WithoutCancel(ctx))
+	})
+	defer func() { <-closed }()
 	defer stop(nil)
 	go r.followSize(ctx)
 	go func() {

@@ -6,6 +6,8 @@
 - [The restart of a busy agent passed for a copy of its machine](a-busy-agents-restart-passed-for-a-clone.md)
 - [Reading a running task's output did not return](a-busy-log-never-ended.md)
 - [A busy thread hid behind idle ones](a-busy-thread-hid-behind-idle-ones.md)
+- [With `network: host`, an outgoing call took a task's port](a-call-took-a-host-tasks-port.md)
+- [A carriage return split a line of `--tasks`](a-carriage-return-split-a-task.md)
 - [A checkpoint folder hid the image's files](a-checkpoint-hid-an-images-files.md)
 - [A checkpoint's folder came back with mode 755](a-checkpoint-lost-its-mode.md)
 - [A clock that was put back with the queue's folder repeated ids](a-clock-that-was-put-back-repeated-ids.md)
@@ -31,8 +33,10 @@
 - [A failed task lost the output that had been read](a-failed-task-lost-what-was-read.md)
 - [A task succeeded with zeros for its output after its disk had failed a write](a-failed-write-gave-zeros.md)
 - [In an image, a spec's file was missing, or replaced a checkpoint's](a-file-was-missing-in-an-image.md)
+- [A lent pod that had succeeded was deleted, and ran again](a-finished-pod-was-deleted-after-an-outage.md)
 - [A folder of inputs replaced a restored checkpoint](a-folder-replaced-a-checkpoint.md)
 - [A forgotten container's log was out of reach](a-forgotten-containers-log-was-out-of-reach.md)
+- [A submitter who had left a team could still enter its tasks](a-former-member-could-exec.md)
 - [A frozen disk cost a checkpoint](a-frozen-disk-cost-a-checkpoint.md)
 - [A frozen node's unread output paused placement](a-frozen-node-pauses-placement.md)
 - [A scheduler on a full disk called its folder damaged](a-full-disk-was-called-damaged.md)
@@ -40,13 +44,19 @@
 - [A container at its limit of processes lost its waiter](a-full-pid-limit-killed-the-waiter.md)
 - [A group and an urgent task blocked each other](a-group-and-an-urgent-task-blocked-each-other.md)
 - [A group blamed the wrong member](a-group-blamed-the-wrong-member.md)
+- [A group's pod waited for ever for a Job that was complete](a-group-waited-for-a-finished-job.md)
+- [A group's pod was bound against a required anti-affinity](a-group-was-bound-against-an-anti-affinity.md)
+- [A task that half-closed lost the end of its reply](a-half-closed-task-lost-its-reply.md)
 - [A held-up heartbeat grew a grant](a-held-up-heartbeat-grew-a-grant.md)
 - [A hung disk held up a replica's copy for ever, and a lone member's looked well](a-hung-disk-held-a-copy-and-looked-well.md)
 - [A store's mount that hung took a broker's threads](a-hung-mount-leaked-a-brokers-threads.md)
 - [A job came back from the store in another state](a-job-came-back-in-another-state.md)
+- [A Job that was deleted and made again started a part of its group](a-job-made-again-started-in-part.md)
 - [A kept node was never given up](a-kept-node-was-never-given-up.md)
 - [A kill during a member's first start left a folder that was called damaged](a-killed-first-start-read-as-damage.md)
 - [A task succeeded although a leftover was killed in mid-work](a-killed-leftover-cut-a-success.md)
+- [A kubelet that died in a container's start failed the pod's Job](a-kubelets-death-failed-a-job.md)
+- [A group with nine pods for one node never started](a-large-group-of-pods-never-started.md)
 - [A late request undid a secret, a retry or a stop](a-late-request-undid-a-later-one.md)
 - [A stop that was held up undid a later resume](a-late-stop-undid-a-resume.md)
 - [A ledger that was founded again lent at once](a-ledger-founded-again-lent-at-once.md)
@@ -69,10 +79,12 @@
 - [A paused node blamed its disk](a-paused-node-blamed-its-disk.md)
 - [A pod blamed a Secret that was there](a-pod-blamed-a-secret-that-was-there.md)
 - [A pod ran on after its exit](a-pod-ran-on-after-its-exit.md)
+- [A lent pod that never started was recorded as exited](a-pod-that-never-started-had-exited.md)
 - [A pod that signalled itself ran for ever](a-pod-that-signalled-itself-ran-for-ever.md)
 - [A pod's CPU limit was ignored](a-pods-cpu-limit-was-ignored.md)
 - [A queue's damage went unseen](a-queues-damage-went-unseen.md)
 - [A race killed sheltered containers](a-race-killed-sheltered-containers.md)
+- [A reclaimed pod that exited with 0 on SIGTERM completed its Job](a-reclaimed-pod-succeeded-on-its-notice.md)
 - [A refused pod waited for ever](a-refused-pod-waited-for-ever.md)
 - [`job submit` said that it was refused, and the job was added](a-refused-submission-was-added.md)
 - [An attempt began from nothing when the store's mount went during its wait](a-remount-hid-a-checkpoint.md)
@@ -83,6 +95,8 @@
 - [A repeated submit lost its key](a-repeated-submit-lost-its-key.md)
 - [A replica's copy filled the others' disks, or never finished](a-replicas-copy-never-finished.md)
 - [A task succeeded, and the queue deleted its output](a-rerun-lost-its-output.md)
+- [A reset overtook a reply](a-reset-overtook-a-reply.md)
+- [A reset overtook an acknowledged upload](a-reset-overtook-an-upload.md)
 - [An agent that restarted while its mount was gone dropped a save](a-restart-with-the-mount-gone-dropped-a-save.md)
 - [A restore of the ledger counted old ends as new](a-restore-raised-work-lost.md)
 - [A restore that the ledger could not see raised no alert](a-restore-that-the-ledger-could-not-see.md)
@@ -102,12 +116,15 @@
 - [A moved container's shorter lease was lost with the agent](a-shorter-lease-was-lost-with-the-agent.md)
 - [A node that slept through a restore proved a false rollback](a-sleeping-node-proved-a-false-rollback.md)
 - [A slow broker took work after a stop had returned](a-slow-broker-took-work-after-a-stop.md)
+- [A slow DNS answer was dropped](a-slow-dns-answer-was-dropped.md)
 - [A slow path to the ledger never recovered](a-slow-path-to-the-ledger-never-recovered.md)
 - [One changed bit in a snapshot's index dropped acknowledged writes](a-snapshots-index-had-no-checksum.md)
 - [A sound backup of the queue was called damaged](a-sound-backup-was-called-damaged.md)
 - [A start that crossed an agent's restart was reported lost](a-start-crossed-an-agents-restart.md)
 - [The test of two teams failed when its surge cost no work](a-surge-that-cost-nothing.md)
+- [A port that was taken cost a task its whole network](a-taken-port-cost-a-task-its-network.md)
 - [A takeover reset a task's counts, a dead node held every collector, and refusals wrote to the CA's file](a-takeover-forgave-a-tasks-strikes.md)
+- [After a takeover, a group's last pod waited for peers that had finished](a-takeover-forgot-a-groups-finished-pods.md)
 - [After a restore, a task had two containers](a-task-had-two-containers-after-a-restore.md)
 - [A task that could never start let small tasks starve the large ones of a team with a quota](a-task-that-fits-nowhere-let-large-ones-starve.md)
 - [A task that was taken back to 0.3.0 waits](a-task-that-was-taken-back-waits.md)
@@ -116,6 +133,7 @@
 - [A termination message reached viewers](a-termination-message-reached-viewers.md)
 - [A test of `policy set` counted nodes that were still changing pool](a-test-counted-nodes-that-were-changing-pool.md)
 - [A test of the audit now and then killed itself](a-test-of-the-audit-killed-itself.md)
+- [A pod whose second container missed a frozen plugin ran for ever](a-thawed-plugin-hid-a-lost-container.md)
 - [A node that thawed during a restore took a later attempt's mark](a-thawed-restore-took-the-mark.md)
 - [A node that was paused in its last sync replaced a newer checkpoint](a-thawed-sync-replaced-a-checkpoint.md)
 - [A machine that woke killed expired work late](a-woken-machine-killed-late.md)
@@ -153,6 +171,7 @@
 - [Three more ways to lose a checkpoint, or to get another task's](checkpoint-lost-three-more-ways.md)
 - [A checkpoint was lost to a cut link, or to a store that was full for seconds](checkpoint-lost-to-a-cut-or-a-full-store.md)
 - [The checkpoints of failed and cancelled tasks were never deleted](checkpoints-stay.md)
+- [Closed connections kept their seats](closed-connections-kept-their-seats.md)
 - [Closures from before an upgrade were unlisted, and could be lifted](closures-of-an-older-release-were-unlisted.md)
 - [The console showed old or unknown figures as current](console-looked-current.md)
 - [Converting a long queue killed running work](converting-a-long-queue-killed-work.md)
@@ -190,6 +209,7 @@
 - [The gateway's memory got a service killed](gateway-memory-killed-a-service.md)
 - [Batch's traffic ran on a core that a service had to itself](gateway-ran-on-a-services-own-core.md)
 - [A glob kept only a link, or the opposite of what was meant](glob-kept-other-than-was-meant.md)
+- [An agent with `network: host` forgot the networks that it adopted](host-network-forgot-adopted-tasks.md)
 - [The envelope alone missed a promise in one hostile surge in 600](hostile-planner-breaks-through.md)
 - [Batch that read its own image made the kubelet evict a service](image-cache-evicts-service.md)
 - [An image's files in /tmp were hidden, and /var/tmp was the same folder](image-tmp-hidden.md)
@@ -202,6 +222,7 @@
 - [An interrupted exec ended its command's input](interrupted-exec-ended-its-input.md)
 - [A job's file joined two values into one](job-file-joined-its-values.md)
 - [Jobs ran, and succeeded, on input that nobody meant](jobs-ran-on-the-wrong-input.md)
+- [Keep-alives were the gateway's, and not the task's](keep-alives-were-the-gateways.md)
 - [The kernel killed a service while a victim's memory was on its way back](kernel-killed-a-service-behind-a-victim.md)
 - [A killed fetch left its draft inside the result](killed-fetch-left-its-draft.md)
 - [Kills for a lease counted on a write that failed](kills-for-a-lease-counted-on-a-write.md)
@@ -227,6 +248,7 @@
 - [After a boot, batch could pass the kubelet's thresholds](no-floor-after-a-boot.md)
 - [No container could start on arm64](no-start-on-arm64.md)
 - [`policy set` took nodes out of a pool whose stop was in the policy](nodes-left-a-written-stop.md)
+- [Pods with an anti-affinity kept each other off an idle node for 5 minutes](nominees-blocked-each-other.md)
 - [Beside another NRI plugin, the holds of pods add up (open)](nri-holds-add-up.md)
 - [The NRI plugin could stay disconnected for good](nri-plugin-stayed-disconnected.md)
 - [`ok-to-stop` missed a cut between the followers](ok-to-stop-missed-a-cut.md)
@@ -313,6 +335,7 @@
 - [A failure of the node's disk was reported as "the store failed"](the-nodes-disk-was-called-the-store.md)
 - [The node's tests had been made kinder](the-nodes-tests-were-made-kinder.md)
 - [Small wrong answers at the queue's limits and defaults](the-queues-limits-and-defaults.md)
+- [A container that succeeds while containerd is down runs again](the-runtime-loses-an-exit-code.md)
 - [The audit's short run put its nodes on cores that were not its own](the-short-audit-shared-its-cores.md)
 - [The stop switch lost to a stream of cordons](the-stop-switch-lost-to-cordons.md)
 - [The stop switch was refused when operators had no calls left](the-stop-switch-was-refused.md)
@@ -322,6 +345,7 @@
 - [A rollback reopened a stopped pool's nodes, a lagging scheduler looked well, and a restore revived tokens](three-leads-on-the-operators-tools.md)
 - [Throttled batch holds up a service behind a lock of the kernel's](throttled-batch-holds-locks.md)
 - [Times in a policy were misread](times-in-a-policy-were-misread.md)
+- [With `network: tun`, a reset passed for an end](tun-took-a-reset-for-an-end.md)
 - [The audit broke `notice-given` and `keeper-restores-memory`, once each](two-breaks-in-the-audit.md)
 - [Two clones took turns with a name](two-clones-took-turns-with-a-name.md)
 - [Two false reasons in the audit (open)](two-false-reasons-in-the-audit.md)

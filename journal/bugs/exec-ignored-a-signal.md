@@ -12,3 +12,5 @@ give it a writer that an interrupt ends.
 **Cost.** One copy of each piece of output.
 
 **Tests.** `TestAnInterruptKillsAnExecWhoseOutputIsUnreadAndEndsNoInput`, `TestAnInterruptEndsAWriteThatNobodyReads`.
+
+The first fix closed the exec from two goroutines through one `sync.Once`. Under virtual time, one then waited on a mutex while the other slept, and a test hung now and then. Only one goroutine closes it now.

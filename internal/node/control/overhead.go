@@ -28,6 +28,14 @@ const (
 	processTakes, fileTakes, mappingTakes = 25 * time.Microsecond, 5 * time.Microsecond, time.Microsecond
 	// One in so many of a process's open files is looked at. It is a prime, since programs open files in patterns.
 	filesForOneLook = 61
+	// Each process is looked at so many numbers on from the last, so that a few processes cover all numbers evenly.
+	lookShift = 38
+)
+
+// What even the smallest program has. The price of a process includes it.
+const (
+	standardFiles, standardMappings = 3, 24
+	standardLibraries               = 3 * grant.MiB / 2
 )
 
 // The kernel's memory for each, rounded up.
@@ -41,18 +49,22 @@ const (
 // survey is a sum over a container's processes.
 type survey struct {
 	proc.Holdings
-	processes, unnamedFiles int
-	largest                 grant.Bytes // The most that one maps.
+	processes, openFiles, unnamedFiles int
+	largest                            grant.Bytes // The most that one maps.
 }
 
 func takeSurvey(pids []int) (s survey) {
-	for _, pid := range pids {
+	for i, pid := range pids {
 		h := proc.ReadHoldings(pid)
 		s.Anonymous, s.Shared, s.Files, s.PageTables = s.Anonymous+h.Anonymous, s.Shared+h.Shared, s.Files+h.Files, s.PageTables+h.PageTables
 		s.processes, s.Threads, s.FileSlots = s.processes+1, s.Threads+h.Threads, s.FileSlots+h.FileSlots
 		s.largest = max(s.largest, h.Anonymous+h.Shared+h.Files)
-		for fd := filesForOneLook / 2; fd < h.FileSlots; fd += filesForOneLook {
-			if proc.IsUnnamed(pid, fd) {
+		for fd := standardFiles + (i+1)*lookShift%filesForOneLook; fd < h.FileSlots; fd += filesForOneLook {
+			open, unnamed := proc.LookAtFile(pid, fd)
+			if open {
+				s.openFiles += filesForOneLook
+			}
+			if unnamed {
 				s.unnamedFiles += filesForOneLook
 			}
 		}
@@ -76,10 +88,14 @@ func (s *survey) overhead(u *cgroup.Usage, kernel grant.Bytes, mappings int) hos
 	heap := max(1, u.Anonymous-u.Shared)
 	huge := float64(min(u.Huge, heap)) / float64(heap)
 	forked := float64(max(0, s.Anonymous-heap)) * (1 - huge + huge/hugeIsCheaper)
-	objects := min(s.unexplained(kernel), grant.Bytes(s.FileSlots)*openFileSize+grant.Bytes(mappings)*mappingSize)
+	const filesAreDearer = 2
+	files := max(0, s.Shared-u.Shared) + max(0, s.Files-grant.Bytes(s.processes)*standardLibraries)
+	mappings = max(0, mappings-s.processes*standardMappings)
+	objects := min(s.unexplained(kernel), grant.Bytes(s.openFiles)*openFileSize+grant.Bytes(mappings)*mappingSize)
+	inTables := s.PageTables * mappedByATable
 	return host.Overhead{
 		Processes: int32(s.processes), Threads: int32(s.Threads),
-		Mapped:  min(grant.Bytes(forked)+max(0, s.Shared-u.Shared)+s.Files, s.PageTables*mappedByATable),
+		Mapped:  min(grant.Bytes(forked)+files, inTables) + (filesAreDearer-1)*min(files, inTables),
 		Objects: objects + 3*min(objects, grant.Bytes(s.unnamedFiles)*unnamedFileSize),
 		Spread:  float64(s.Anonymous+s.Shared+s.Files) / float64(max(1, s.largest)),
 	}
@@ -168,7 +184,7 @@ func (c *Container) survey(now mono.Time, share int) {
 	s.last = found.overhead(&usage, kernel, s.mappings)
 	c.state.Overhead = s.last
 
-	rest := max(0, found.unexplained(kernel)-grant.Bytes(found.FileSlots)*openFileSize)
+	rest := max(0, found.unexplained(kernel)-grant.Bytes(found.openFiles)*openFileSize)
 	if !s.counting && now >= s.countRestsUntil && apart(rest, s.countedAt) > 4*slightKernel {
 		s.counting, s.countedAt = true, rest
 		go c.countMappings(pids, share)

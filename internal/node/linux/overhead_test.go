@@ -29,6 +29,14 @@ func TestMappingsAndOpenFilesCount(t *testing.T) {
 	}
 }
 
+func TestCachedNamesDoNotPassForOpenFiles(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	r.start("scripts", shell(`seq 12000 | xargs touch; for i in $(seq 64); do sleep 999 & done; wait`))
+	r.await("scripts", "has many processes, and next to nothing open", func(c host.Container) bool {
+		return c.Overhead.Processes > 48 && c.Overhead.Objects < 2*grant.MiB
+	})
+}
+
 func TestNoProcessOfAVictimRunsOnAtTheVictimsWeight(t *testing.T) {
 	r := open(t, newNode(t, 1))
 	r.start("crowd", shell(`look() { while :; do while read -r line; do case $line in *-dying*) echo moved;; esac; done </proc/self/cgroup; done; }

@@ -17,7 +17,7 @@ type Holdings struct {
 	Anonymous, Shared, Files grant.Bytes // The memory that it has mapped and touched.
 	PageTables               grant.Bytes
 	Threads                  int
-	FileSlots                int // The size of its table of open files.
+	FileSlots                int // The size of its table of open files, which may be nearly empty.
 }
 
 // ReadHoldings never waits for the process. One that is gone holds nothing.
@@ -49,8 +49,8 @@ func CountMappings(pid int) (n int) {
 	return n
 }
 
-// IsUnnamed reports whether a process has, by that number, a file that has been removed.
-func IsUnnamed(pid, fd int) bool {
+// LookAtFile reports whether a process has a file open by that number, and whether that file has been removed.
+func LookAtFile(pid, fd int) (open, unnamed bool) {
 	s, err := Statx(fmt.Sprintf("/proc/%d/fd/%d", pid, fd), 0)
-	return err == nil && s.Nlink == 0
+	return err == nil, err == nil && s.Nlink == 0
 }

@@ -14,8 +14,8 @@ const (
 	// A file in /dev/shm has about a KiB of the kernel's memory, and takes 5 µs to delete.
 	// Open files, sockets, pipes and mappings cost from a quarter as much to nearly the same.
 	objectPrice = 5 / float64(grant.GiB)
-	// A page is unmapped once for each process that maps it. Those contend as victims do.
-	mappedPrice = 0.03 / float64(grant.GiB)
+	// A page is unmapped once for each process that maps it. This is with two doing so at once.
+	mappedPrice = 0.025 / float64(grant.GiB)
 )
 
 // What it costs to end a process, and each of its threads.
@@ -23,8 +23,13 @@ const processPrice, threadPrice = 100e-6, 25e-6
 
 // contention returns how many times dearer small pages are, while so many victims free them on a machine of so many cores.
 func contention(victims, cores float64) float64 {
-	x := (min(max(victims, 1), contendedAt) - 1) / (contendedAt - 1)
-	return max(smallPrice+(contendedPrice-smallPrice)*x*x, contendedPrice*min(1, victims/cores)) / smallPrice
+	return max(crowding(victims), contendedPrice*min(1, victims/cores)/smallPrice)
+}
+
+// crowding returns how many times dearer pages are to free or unmap, for being worked on by so many cores at once.
+func crowding(cores float64) float64 {
+	x := (min(max(cores, 1), contendedAt) - 1) / (contendedAt - 1)
+	return (smallPrice + (contendedPrice-smallPrice)*x*x) / smallPrice
 }
 
 // SmallPagesFor returns the small pages that many victims free in so many core-seconds.
@@ -87,7 +92,7 @@ func (p Pages) MostlyOverhead() bool {
 
 // processesCost returns the part of the overhead that each process pays on a core of its own.
 func (p Pages) processesCost() float64 {
-	return mappedPrice*float64(p.Overhead.Mapped) + processPrice*float64(p.Overhead.Processes)
+	return p.mappedCost() + processPrice*float64(p.Overhead.Processes)
 }
 
 // spread returns how much of that is paid beside the largest process.
@@ -109,8 +114,17 @@ func (p Pages) AsSmall() grant.Bytes {
 }
 
 // smallCost returns the part of the cost that rises with contention.
-func (p Pages) smallCost() float64 {
-	return smallPrice*float64(p.Small) + mappedPrice*float64(p.Overhead.Mapped)
+func (p Pages) smallCost() float64 { return smallPrice * float64(p.Small) }
+
+// mappedCost returns the part that rises only with crowding.
+func (p Pages) mappedCost() float64 { return mappedPrice * float64(p.Overhead.Mapped) }
+
+// unmappers returns how many cores could be at work on that, on average over the teardown.
+func (p Pages) unmappers() float64 {
+	if p.Overhead.Mapped == 0 {
+		return 0
+	}
+	return p.mappedCost() / p.Time()
 }
 
 // freedIn returns what a victim gives back in its first seconds.
@@ -131,6 +145,8 @@ type Batch struct {
 	alone   float64 // The sum of their costs,
 	small   float64 // the part of that for small pages,
 	overlap float64 // and each one's part times its cost.
+
+	mapped, unmappers float64 // The part for unmapping, and the cores that could be at it.
 }
 
 // With returns the batch with one more victim.
@@ -141,19 +157,21 @@ func (b Batch) With(p Pages) Batch {
 	return Batch{
 		Count: b.Count + 1, Busy: b.Busy + busy, Longest: max(b.Longest, long), Dearest: max(b.Dearest, cost),
 		alone: b.alone + cost, small: b.small + small, overlap: b.overlap + small*long,
+		mapped: b.mapped + p.mappedCost(), unmappers: b.unmappers + p.unmappers(),
 	}
 }
 
 // CostOf returns the core-seconds that it takes to free a batch.
 func (t *Tolerance) CostOf(b Batch) float64 {
+	cost := b.alone + b.mapped*(crowding(min(b.unmappers, t.Cores))-1)
 	if b.overlap == 0 {
-		return b.alone
+		return cost
 	}
 	contending := b.small * b.small / b.overlap // On average over their time.
 	if b.Count > t.Cores {                      // The quick ones then take turns, and so stay for longer.
 		contending = max(contending, 0.75*min(t.Cores, contendedAt))
 	}
-	return b.alone + b.small*(contention(contending, t.Cores)-1)
+	return cost + b.small*(contention(contending, t.Cores)-1)
 }
 
 // BearsEach reports whether any one of a batch's victims could be killed, or exit, at any load.

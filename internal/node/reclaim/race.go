@@ -153,6 +153,7 @@ func (r *Race) try(candidate *runner) (takes grant.Bytes) {
 type field struct {
 	count, contending float64
 	cost, smallCost   float64
+	mapped, unmappers float64
 	rate              float64 // In bytes a second, if each had a core and none contended.
 }
 
@@ -160,11 +161,13 @@ func (f *field) add(k *runner, sign float64) {
 	small := k.smallCost()
 	f.count, f.contending, f.rate = f.count+sign*k.cost/k.time, f.contending+sign*small/k.time, f.rate+sign*float64(k.Memory)/k.time
 	f.cost, f.smallCost = f.cost+sign*k.cost, f.smallCost+sign*small
+	f.mapped, f.unmappers = f.mapped+sign*k.mappedCost(), f.unmappers+sign*k.unmappers()
 }
 
 // slowdown returns how many times longer each victim takes than it would alone.
 func (f *field) slowdown(cores float64) float64 {
-	return max(1, f.count/cores) * (1 + f.smallCost/f.cost*(contention(f.contending, cores)-1))
+	unmapping := f.mapped / f.cost * (crowding(min(f.unmappers, cores)) - 1)
+	return max(1, f.count/cores) * (1 + f.smallCost/f.cost*(contention(f.contending, cores)-1) + unmapping)
 }
 
 // play kills all that is not spared, and follows the race from each victim's end to the next.

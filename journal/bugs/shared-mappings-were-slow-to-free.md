@@ -26,3 +26,30 @@ Surveys take about a twentieth of a core at most, and more while a container swe
 Watches of epoll and inotify still count only as small pages.
 
 **Tests.** `TestAPageCountsOnceForEachProcessThatMapsIt`, `TestMappingsAndOpenFilesCount`, `TestOnlyWhatAKillMustUndoIsOverhead`, `TestALittleMemoryThatIsSlowToFreeGoesBeforeAnySurge`, `TestWorkersThatDieSideBySideStayWhereThereAreCoresForThat`.
+
+## The fix killed small ordinary programs
+
+**Found by** the independent test of the fixes.
+
+**How it showed.** On 2 cores, all requested, these never finished: 32 bash scripts that make files, `xargs -P500 sleep`, and Python pools of 64 over 100 MB and of 32 over 400 MB. All did in 0.4.0.
+
+**Causes.** The size of a process's table of files was taken for its open files, so cached names passed for those. Each process paid for its libraries and standard files, which its own price already held.
+And unmapping, whose price was measured on two cores at once, was more than doubled again for contention on two cores.
+
+**Fix.** The survey counts open files, from a sample. What every program has is not charged twice. Unmapping has its own contention, from the third core, and a forked heap is cheaper than a file.
+Core-seconds for a kill, in small pages, on a busy virtual machine:
+
+| Killing | 2 cores, 3 runs | 4 cores, 2 runs |
+| --- | --- | --- |
+| 500 of `sleep` | 0.06 to 0.10 | 0.08, 0.09 |
+| A pool of 64 over 100 MB | 0.11 to 0.13 | 0.38, 0.39 |
+| A pool of 32 over 400 MB | 0.32 to 0.40 | 0.38, 0.78 |
+| 40 processes that map 200 MiB of a file | 0.18 to 0.29 | 0.38, 0.46 |
+
+**What still does not run there.** We guessed that the node had the budget of sleeping services, 0.6 core-seconds. But its service used 7% of it, over the sixteenth, so the budget was 0.136.
+A pool that forks before its heap is huge does not fit that, and should not. With no Sublet, we killed each beside a service of the lowest weight that used about 96% of two cores.
+The pool of 64 kept it over 40 ms for 1.9 s once, and twice for all 3.5 s that we watched. The pool of 32 did twice for all 6 s. Killing one `sleep`, once, never did.
+
+**Cost.** A file that many processes inherit counts for each, so some cached names can still pass for open files in a large pool. Contention was not measured beyond four cores.
+
+**Tests.** `TestCachedNamesDoNotPassForOpenFiles`, `TestAForkedHeapIsPricedNearWhatItTakesOnTwoCores`.

@@ -88,14 +88,13 @@ func (s *survey) overhead(u *cgroup.Usage, kernel grant.Bytes, mappings int) hos
 	heap := max(1, u.Anonymous-u.Shared)
 	huge := float64(min(u.Huge, heap)) / float64(heap)
 	forked := float64(max(0, s.Anonymous-heap)) * (1 - huge + huge/hugeIsCheaper)
-	const filesAreDearer = 2
 	files := max(0, s.Shared-u.Shared) + max(0, s.Files-grant.Bytes(s.processes)*standardLibraries)
 	mappings = max(0, mappings-s.processes*standardMappings)
 	objects := min(s.unexplained(kernel), grant.Bytes(s.openFiles)*openFileSize+grant.Bytes(mappings)*mappingSize)
 	inTables := s.PageTables * mappedByATable
 	return host.Overhead{
 		Processes: int32(s.processes), Threads: int32(s.Threads),
-		Mapped:  min(grant.Bytes(forked)+files, inTables) + (filesAreDearer-1)*min(files, inTables),
+		Mapped:  min(grant.Bytes(forked)+files, inTables) + min(files, inTables)/2,
 		Objects: objects + 3*min(objects, grant.Bytes(s.unnamedFiles)*unnamedFileSize),
 		Spread:  float64(s.Anonymous+s.Shared+s.Files) / float64(max(1, s.largest)),
 	}

@@ -6,7 +6,7 @@ import "sublet.example/sublet/grant"
 type Overhead struct {
 	Processes, Threads int32
 	// Mapped is the memory that must be unmapped from a process without being freed: files, and what other processes map too.
-	// It can be hundreds of times the container's memory. Files and shared memory count twice, since they take twice as long as a forked heap.
+	// It can be hundreds of times the container's memory. Files and shared memory count half as much again, since they take longer than a forked heap.
 	Mapped grant.Bytes
 	// Objects is the kernel's memory for its open files, sockets, pipes and mappings. An open file with no name counts four times,
 	// since to close it is to delete it.

@@ -23,13 +23,14 @@ const processPrice, threadPrice = 100e-6, 25e-6
 
 // contention returns how many times dearer small pages are, while so many victims free them on a machine of so many cores.
 func contention(victims, cores float64) float64 {
-	return max(crowding(victims), contendedPrice*min(1, victims/cores)/smallPrice)
+	x := (min(max(victims, 1), contendedAt) - 1) / (contendedAt - 1)
+	return max(smallPrice+(contendedPrice-smallPrice)*x*x, contendedPrice*min(1, victims/cores)) / smallPrice
 }
 
-// crowding returns how many times dearer pages are to free or unmap, for being worked on by so many cores at once.
+// crowding returns how many times dearer pages are to unmap, while so many cores do that.
 func crowding(cores float64) float64 {
-	x := (min(max(cores, 1), contendedAt) - 1) / (contendedAt - 1)
-	return (smallPrice + (contendedPrice-smallPrice)*x*x) / smallPrice
+	const from, until, most = 2, 4, 1.8
+	return 1 + (most-1)*(min(max(cores, from), until)-from)/(until-from)
 }
 
 // SmallPagesFor returns the small pages that many victims free in so many core-seconds.

@@ -44,11 +44,14 @@ Core-seconds for a kill, in small pages, on a busy virtual machine:
 | 500 of `sleep` | 0.06 to 0.10 | 0.08, 0.09 |
 | A pool of 64 over 100 MB | 0.11 to 0.13 | 0.38, 0.39 |
 | A pool of 32 over 400 MB | 0.32 to 0.40 | 0.38, 0.78 |
+| The same in huge pages | 0.03, 0.05 (2 runs) | |
 | 40 processes that map 200 MiB of a file | 0.18 to 0.29 | 0.38, 0.46 |
 
 **What still does not run there.** We guessed that the node had the budget of sleeping services, 0.6 core-seconds. But its service used 7% of it, over the sixteenth, so the budget was 0.136.
 A pool that forks before its heap is huge does not fit that, and should not. With no Sublet, we killed each beside a service of the lowest weight that used about 96% of two cores.
 The pool of 64 kept it over 40 ms for 1.9 s once, and twice for all 3.5 s that we watched. The pool of 32 did twice for all 6 s. Killing one `sleep`, once, never did.
+On that node the pool of 64 was killed in 2 runs of 2. The pool of 32 finished in 2 of 3, as more or less of its heap had turned huge; we did not time a kill of a partly huge heap.
+Both finished, in every run, when the service used 3.5%.
 
 **Cost.** A file that many processes inherit counts for each, so some cached names can still pass for open files in a large pool. Contention was not measured beyond four cores.
 

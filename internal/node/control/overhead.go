@@ -94,7 +94,8 @@ func (s *survey) overhead(u *cgroup.Usage, kernel grant.Bytes, mappings int) hos
 	inTables := s.PageTables * mappedByATable
 	return host.Overhead{
 		Processes: int32(s.processes), Threads: int32(s.Threads),
-		Mapped:  min(grant.Bytes(forked)+files, inTables) + min(files, inTables)/2,
+		Mapped:  min(grant.Bytes(forked)+files, inTables),
+		Files:   min(files, inTables),
 		Objects: objects + 3*min(objects, grant.Bytes(s.unnamedFiles)*unnamedFileSize),
 		Spread:  float64(s.Anonymous+s.Shared+s.Files) / float64(max(1, s.largest)),
 	}

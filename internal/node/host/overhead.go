@@ -6,8 +6,10 @@ import "sublet.example/sublet/grant"
 type Overhead struct {
 	Processes, Threads int32
 	// Mapped is the memory that must be unmapped from a process without being freed: files, and what other processes map too.
-	// It can be hundreds of times the container's memory. Files and shared memory count half as much again, since they take longer than a forked heap.
+	// It can be hundreds of times the container's memory.
 	Mapped grant.Bytes
+	// Files is the part of Mapped that is files or shared memory, and not a forked heap.
+	Files grant.Bytes
 	// Objects is the kernel's memory for its open files, sockets, pipes and mappings. An open file with no name counts four times,
 	// since to close it is to delete it.
 	Objects grant.Bytes
@@ -19,5 +21,6 @@ type Overhead struct {
 func (o Overhead) Scale(part float64) Overhead {
 	o.Processes, o.Threads = int32(part*float64(o.Processes)), int32(part*float64(o.Threads))
 	o.Mapped, o.Objects = grant.Bytes(part*float64(o.Mapped)), grant.Bytes(part*float64(o.Objects))
+	o.Files = grant.Bytes(part * float64(o.Files))
 	return o
 }

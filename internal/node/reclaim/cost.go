@@ -14,7 +14,7 @@ const (
 	// A file in /dev/shm has about a KiB of the kernel's memory, and takes 5 µs to delete.
 	// Open files, sockets, pipes and mappings cost from a quarter as much to nearly the same.
 	objectPrice = 5 / float64(grant.GiB)
-	// A page is unmapped once for each process that maps it. This is with two doing so at once.
+	// A page is unmapped once for each process that maps it. This is with two doing so at once. A file's costs half as much again.
 	mappedPrice = 0.025 / float64(grant.GiB)
 )
 
@@ -118,7 +118,9 @@ func (p Pages) AsSmall() grant.Bytes {
 func (p Pages) smallCost() float64 { return smallPrice * float64(p.Small) }
 
 // mappedCost returns the part that rises only with crowding.
-func (p Pages) mappedCost() float64 { return mappedPrice * float64(p.Overhead.Mapped) }
+func (p Pages) mappedCost() float64 {
+	return mappedPrice * float64(p.Overhead.Mapped+p.Overhead.Files/2)
+}
 
 // unmappers returns how many cores could be at work on that, on average over the teardown.
 func (p Pages) unmappers() float64 {

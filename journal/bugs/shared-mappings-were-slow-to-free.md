@@ -51,7 +51,7 @@ Core-seconds for a kill, in small pages, on a busy virtual machine:
 A pool that forks before its heap is huge does not fit that, and should not. With no Sublet, we killed each beside a service of the lowest weight that used about 96% of two cores.
 The pool of 64 kept it over 40 ms for 1.9 s once, and twice for all 3.5 s that we watched. The pool of 32 did twice for all 6 s. Killing one `sleep`, once, never did.
 On that node the pool of 64 was killed in 2 runs of 2. The pool of 32 finished in 2 of 3, as more or less of its heap had turned huge; we did not time a kill of a partly huge heap.
-Both finished, in every run, when the service used 3.5%.
+Both finished, in every run, when the service used 3.5%. Once, just after the service had started, the pool of 64 needed a second attempt; we did not find why.
 
 **Cost.** A file that many processes inherit counts for each, so some cached names can still pass for open files in a large pool. Contention was not measured beyond four cores.
 

@@ -13,3 +13,9 @@ The first try dropped the container's probes with a socket filter. That passed i
 **Cost.** Two `getsockopt` calls a second for each connection. A dead server is found one idle time, and about 3 s, later than on the node. `TCP_USER_TIMEOUT` still does not cover bytes that the gateway has acknowledged.
 
 **Tests.** `TestATasksKeepAlivesFindThatItsServerIsGone`, `TestAConnectionOutlastsACutThatItsKeepAlivesAllow`, `TestTheGatewayHasNoKeepAlivesOfItsOwn`, `TestATaskWhoseKeepAlivesGoUnansweredGivesUpAndEnds`.
+
+## A loss that the fix caused
+
+The independent test of the fix sent 1 MB after a cut that keep-alives had outlasted, and closed. The server got 120 kB, and the task succeeded. After a cut the gateway probes the task's end.
+Once the task's kernel had forgotten its closed socket, a probe drew a reset, which passed for the task's own abort. A connection that has been probed so is now never taken for abandoned.
+`TestAnUploadAfterACutThatKeepAlivesOutlastedArrivesWhole` shows it.

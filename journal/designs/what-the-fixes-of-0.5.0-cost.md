@@ -10,5 +10,9 @@
 | Its `Container`, µs | The same | 5.5, 5.3, 6.4 | 7.0, 5.5, 6.3 |
 | `Start/host`, ms | One more folder | 20, 20, 23 | 31, 21, 23 |
 | `Start/private`, ms | The same | 33, 28, 34 | 35, 27, 35 |
+| The gateway's upload under BBR, Gbit/s | A look at each connection every second | 14.5, 13.4, 13.2 | 14.0, 13.1, 13.6 |
+| Its download | The same | 13.3, 16.6, 10.8 | 12.0, 11.7, 11.4 |
+| Its round trip, µs | The same | 224, 271, 263 | 223, 245, 249 |
+| A new connection, µs | A timer, and a wait for delivery | 1084, 1132, 1190 | 1158, 1393, 1233 |
 
-All ranges overlap, so these runs show no cost. They can't rule one out either: the queue's median is a quarter lower.
+All ranges overlap, so these runs show no cost. They can't rule one out either: the queue's median is a quarter lower, and a new connection's 9% higher. The kill path and the agent's surveys were not timed.

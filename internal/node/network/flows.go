@@ -43,6 +43,7 @@ type flow struct {
 
 	wasReset func() bool   // It is asked while bytes are owed.
 	reset    bool          // The container has reset it.
+	probed   bool          // The gateway may have drawn that reset itself, from a socket that was closed plainly.
 	still    time.Duration // How long the destination has since taken nothing, counted in looks.
 
 	opening        uint64 // What the kernel counts as acknowledged before the first byte.
@@ -106,6 +107,12 @@ func (f *flow) noteReset() {
 	f.all.mu.Lock()
 	defer f.all.mu.Unlock()
 	f.reset = true
+}
+
+func (f *flow) noteProbes() {
+	f.all.mu.Lock()
+	defer f.all.mu.Unlock()
+	f.probed = true
 }
 
 // take counts bytes that were read from a socket in the hub.
@@ -213,7 +220,7 @@ func (f *flow) lookAgain() {
 // abandoned reports whether the container must have meant its reset. A plain close sends one too, if anything is unread.
 func (f *flow) abandoned() bool {
 	info, err := egress.Info(f.outer)
-	return err == nil && info.Bytes_received == 0
+	return err == nil && info.Bytes_received == 0 && !f.probed
 }
 
 func (s *flows) publishLocked() {

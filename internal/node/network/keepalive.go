@@ -21,6 +21,7 @@ import (
 // own settings say when to give up.
 type keepAlive struct {
 	open    context.Context
+	flow    *flow
 	outer   *net.TCPConn
 	inner   innerConn
 	mayMute func() bool
@@ -36,9 +37,9 @@ const (
 	newsFlags = header.TCPFlagSyn | header.TCPFlagFin | header.TCPFlagRst
 )
 
-func passKeepAlives(open context.Context, outer *net.TCPConn, inner innerConn, mayMute func() bool) {
-	_ = outer.SetKeepAlive(false) // Package net has turned it on. These calls fail only once it is closed.
-	time.AfterFunc(probeEvery, (&keepAlive{open: open, outer: outer, inner: inner, mayMute: mayMute, heard: inner.segments()}).look)
+func passKeepAlives(open context.Context, f *flow, inner innerConn, mayMute func() bool) {
+	_ = f.outer.SetKeepAlive(false) // Package net has turned it on. These calls fail only once it is closed.
+	time.AfterFunc(probeEvery, (&keepAlive{open: open, flow: f, outer: f.outer, inner: inner, mayMute: mayMute, heard: inner.segments()}).look)
 }
 
 func (k *keepAlive) look() {
@@ -54,6 +55,7 @@ func (k *keepAlive) look() {
 	}
 	muted := asking && k.mayMute() && info.Probes > 1 // The last may be on its way.
 	if muted != k.muted {
+		k.flow.noteProbes()
 		k.inner.mute(muted)
 	}
 	k.heard, k.asking, k.muted = heard, asking, muted

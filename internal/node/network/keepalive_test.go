@@ -57,3 +57,18 @@ func TestTheGatewayHasNoKeepAlivesOfItsOwn(t *testing.T) {
 		})
 	})
 }
+
+func TestAnUploadAfterACutThatKeepAlivesOutlastedArrivesWhole(t *testing.T) {
+	onBothPaths(t, func(_ *testing.T, r *rig) {
+		task, server := r.call()
+		probeEachSecond(task, 60)
+		cutOff(server)
+		r.until("its probes go unanswered", func() bool { return must(egress.Info(task)).Probes > 1 })
+		must(0, setOption(server, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+		r.until("they are answered again", func() bool { return must(egress.Info(task)).Probes == 0 })
+		r.send(task, acknowledged)
+		_ = task.Close()
+		time.Sleep(forgetClosed + 4*lastPackets) // The server is busy.
+		r.expect(server, acknowledged, nil)
+	})
+}

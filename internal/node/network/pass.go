@@ -42,7 +42,7 @@ func (r *relay) pass(ctx context.Context, own *seat, outer *net.TCPConn, join fu
 		r.flows.remove(flow)
 	})}
 	defer context.AfterFunc(ctx, p.reset)()
-	passKeepAlives(open, outer, inner, func() bool { return r.alive.Err() == nil && !own.halfClosed.Load() }) // After those, the gateway asks.
+	passKeepAlives(open, flow, inner, func() bool { return r.alive.Err() == nil && !own.halfClosed.Load() }) // After those, the gateway asks.
 	downloading, downloaded := context.WithCancel(open)
 	var sending sync.WaitGroup
 	sending.Go(func() { p.up(open, downloading) })

@@ -9,3 +9,10 @@ import "golang.org/x/sys/unix"
 func SetNormalPolicy(thread int) {
 	_ = unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_NORMAL}, 0)
 }
+
+// AllowNormalPolicy lets a program that has lowered its own policy or priority return to the normal one, and no more. That takes a
+// capability which the agent may not have.
+func AllowNormalPolicy() {
+	const niceZero = 20
+	_ = unix.Setrlimit(unix.RLIMIT_NICE, &unix.Rlimit{Cur: niceZero, Max: niceZero})
+}

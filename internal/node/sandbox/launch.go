@@ -131,6 +131,7 @@ func leaveAgent() error {
 
 // run gives up all privileges, and becomes the command. The thread must be in the container's root.
 func (p *Plan) run() error {
+	proc.AllowNormalPolicy()
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, usualSlack, 0, 0, 0) // Some threads of the agent pass on more. Only its timers would be late.
 	if p.Namespace != nil {
 		return p.execInUserNamespace()

@@ -62,6 +62,7 @@ func (e *Exec) Run(ctx context.Context) (exitCode int32, _ error) {
 	defer func() { <-closed }()
 	defer stop(nil)
 	go r.followSize(ctx)
+	go r.keepAlive(ctx)
 	go func() {
 		if err := r.sendInput(ctx); err != nil {
 			stop(err)
@@ -150,6 +151,13 @@ func (r *runningExec) write(ctx context.Context, offset int64, data []byte, end 
 		default:
 			w = &pb.ExecWrite{Offset: offset + taken, Data: data[taken:], End: end}
 		}
+	}
+}
+
+// keepAlive tells the node that the client lives while a write to Stdout or Stderr blocks. A write of nothing changes nothing.
+func (r *runningExec) keepAlive(ctx context.Context) {
+	for mono.Sleep(ctx, execPatience/8) == nil {
+		_, _ = r.step(ctx, &pb.ExecRequest{Step: &pb.ExecRequest_Write{Write: new(pb.ExecWrite)}}) // A read meets the same error.
 	}
 }
 

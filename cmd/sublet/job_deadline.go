@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -10,6 +11,17 @@ import (
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
+var errPassed = errors.New("has passed")
+
+// finishBy takes a time that has passed only with a key, since that submission may be a repeat.
+func finishBy(text string, now time.Time, keyed bool) (time.Time, error) {
+	at, err := parseFinishBy(text, now)
+	if keyed && errors.Is(err, errPassed) {
+		return at, nil
+	}
+	return at, err
+}
+
 // parseFinishBy reads a time as people type it. One that names no zone is in now's.
 func parseFinishBy(text string, now time.Time) (time.Time, error) {
 	at, ok := parseMoment(strings.ToUpper(strings.TrimSpace(text)), now)
@@ -18,7 +30,7 @@ func parseFinishBy(text string, now time.Time) (time.Time, error) {
 		return at, fmt.Errorf("--finish-by: %q is not a time such as 07:00 or 7am, a date such as %s or '%[2]s 07:00', or a duration such as 90m or 2d",
 			text, now.AddDate(0, 0, 1).Format(time.DateOnly))
 	case !at.After(now):
-		return at, fmt.Errorf("--finish-by: %s has passed", at.Format(time.RFC3339))
+		return at, fmt.Errorf("--finish-by: %s %w", at.Format(time.RFC3339), errPassed)
 	}
 	return at, nil
 }

@@ -27,3 +27,11 @@ func TestFinishByTakesTimesAsPeopleTypeThem(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAKeyedSubmissionMayBeDueAlready(t *testing.T) {
+	for _, keyed := range []bool{false, true} {
+		if _, err := finishBy("-1h", time.Now(), keyed); (err == nil) != keyed {
+			t.Errorf("keyed is %v: %v", keyed, err)
+		}
+	}
+}

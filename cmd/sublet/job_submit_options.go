@@ -30,25 +30,25 @@ type jobOptionFlags struct {
 	FinishBy   *string        `env:"-" placeholder:"WHEN" help:"When it should be done: 07:00, a date, or a duration such as 90m. It and the jobs that it waits for go ahead of the team's work that is due later."`
 }
 
-func (f *jobOptionFlags) addTo(m *pb.SubmitJobRequest) (err error) {
-	m.Retries, m.After, m.AfterAny, m.Together = f.Retries, f.After, f.AfterAny, f.Together
-	if f.MaxRunning != nil {
-		if *f.MaxRunning == 0 {
+func (c *jobSubmitCmd) addTo(m *pb.SubmitJobRequest) (err error) {
+	m.Retries, m.After, m.AfterAny, m.Together = c.Retries, c.After, c.AfterAny, c.Together
+	if c.MaxRunning != nil {
+		if *c.MaxRunning == 0 {
 			return errors.New("--max-running: must be at least 1")
 		}
-		m.MaxRunning = *f.MaxRunning
+		m.MaxRunning = *c.MaxRunning
 	}
-	if f.RetryDelay != nil {
-		m.RetryDelay = durationpb.New(*f.RetryDelay)
+	if c.RetryDelay != nil {
+		m.RetryDelay = durationpb.New(*c.RetryDelay)
 	}
-	if f.FinishBy != nil {
-		at, err := parseFinishBy(*f.FinishBy, time.Now())
+	if c.FinishBy != nil {
+		at, err := finishBy(*c.FinishBy, time.Now(), c.Key != "")
 		if err != nil {
 			return err
 		}
 		m.FinishBy = timestamppb.New(at)
 	}
-	m.MaxMemoryBytes, err = optionalBytes("--max-memory", f.MaxMemory)
+	m.MaxMemoryBytes, err = optionalBytes("--max-memory", c.MaxMemory)
 	return err
 }
 

@@ -2,6 +2,8 @@
 
 import base64
 import io
+import os
+import selectors
 import threading
 from collections.abc import Sequence
 from contextlib import suppress
@@ -15,6 +17,8 @@ from ._transport import Transport
 
 _EXEC = "sublet.v1.ExecService/Exec"
 _CHUNK = 256 << 10
+_KEEP_ALIVE = 15.0
+"""A node kills a command after two minutes with no step."""
 _SIGNAL_LAG = 0.2
 """How many seconds after the end of a pipe the signal that ended it may be seen: Ctrl-C reaches its writer too."""
 
@@ -43,6 +47,7 @@ def run(
     exec_id = transport.call(_EXEC, {"id": task.container, "create": create})["exec_id"]
     running, kept = _Running(transport, task.container, exec_id), (io.BytesIO(), io.BytesIO())
     try:
+        threading.Thread(target=running.keep_alive, daemon=True).start()
         if stdin != b"":
             source = io.BytesIO(stdin) if isinstance(stdin, bytes) else stdin
             threading.Thread(target=running.send, args=(source,), daemon=True).start()
@@ -50,6 +55,41 @@ def run(
     finally:
         running.close()
     return CompletedProcess(create["command"], code, kept[0].getvalue(), kept[1].getvalue())
+
+
+def _is_nonblocking(file: BinaryIO) -> bool:
+    try:
+        return not os.get_blocking(file.fileno())
+    except (AttributeError, OSError):  # It has no descriptor.
+        return False
+
+
+def _await(file: BinaryIO, event: int) -> None:
+    with selectors.PollSelector() as selector:
+        selector.register(file, event)
+        selector.select()
+
+
+def _read_some(source: BinaryIO) -> bytes:
+    """Returns nothing only at the end. A file that does not block gives None, or nothing, at a mere pause too."""
+    read = getattr(source, "read1", source.read)  # The second would wait for a whole chunk.
+    data: bytes | None = read(_CHUNK)
+    doubted = data == b"" and _is_nonblocking(source)
+    while data is None or doubted:
+        _await(source, selectors.EVENT_READ)
+        data, doubted = read(_CHUNK), False
+    return data
+
+
+def _write_all(file: BinaryIO, data: bytes) -> None:
+    while data:  # A file with no buffer may take only a part.
+        taken: int | None = file.write(data)
+        if taken is None and isinstance(file, io.RawIOBase):  # Only there does None mean that it would block.
+            _await(file, selectors.EVENT_WRITE)
+        else:
+            data = b"" if taken is None else data[taken:]
+        if hasattr(file, "flush"):
+            file.flush()
 
 
 class _Running:
@@ -67,22 +107,19 @@ class _Running:
         while self._unsent is None:
             reply = self._step(read=offsets)
             for name, file in (("stdout", stdout), ("stderr", stderr)):
-                data = memoryview(base64.b64decode(reply.get(name, "")))
+                data = base64.b64decode(reply.get(name, ""))
                 offsets[name + "_offset"] += len(data)
-                while data:  # A file with no buffer may take only a part.
-                    data = data[file.write(data) :]
-                    file.flush()
+                _write_all(file, data)
             if reply.get("exit_code") is not None:
                 return int(reply["exit_code"])
         raise self._unsent
 
     def send(self, source: BinaryIO) -> None:
         """After a failure or an interrupt, the command gets no end of its input."""
-        read = getattr(source, "read1", source.read)  # The second would wait for a whole chunk.
         offset = 0
         try:
             lag = 0 if hasattr(source, "seekable") and source.seekable() else _SIGNAL_LAG
-            while (data := read(_CHUNK)) != b"":
+            while (data := _read_some(source)) != b"":
                 if self._closed.is_set() or not self._write(offset, data):
                     return
                 offset += len(data)
@@ -103,6 +140,12 @@ class _Running:
             taken, full = int(reply.get("next_offset", 0)) - offset, not full
             if taken == len(data):
                 return True
+
+    def keep_alive(self) -> None:
+        """Tells the node that the client lives while its output blocks. A write of nothing changes nothing."""
+        while not self._closed.wait(_KEEP_ALIVE):
+            with suppress(Error):  # A read meets the same error.
+                self._step(write={})
 
     def close(self) -> None:
         self._closed.set()

@@ -15,8 +15,8 @@ def indexes(array: int | range | None) -> JSON:
     return given(array=len(array), first_index=array.start or None)
 
 
-def finish_by(when: datetime | time | timedelta | None) -> str | None:
-    """A time of day is its next occurrence. One with no zone, like such a datetime, is local."""
+def finish_by(when: datetime | time | timedelta | None, *, keyed: bool = False) -> str | None:
+    """A time of day is its next occurrence. One with no zone, like such a datetime, is local. A keyed call may be a late repeat."""
     if when is None:
         return None
     now = datetime.now(timezone.utc)
@@ -27,7 +27,7 @@ def finish_by(when: datetime | time | timedelta | None) -> str | None:
         if when.astimezone(timezone.utc) <= now:
             when += timedelta(days=1)
     _spec.expect("finish_by", when, datetime)
-    if when.astimezone(timezone.utc) <= now:
+    if when.astimezone(timezone.utc) <= now and not keyed:
         raise InvalidArgument(f"finish_by: {when} has passed")
     return when.astimezone(timezone.utc).isoformat()
 

@@ -25,6 +25,7 @@ from ._errors import (
 from ._records import JSON
 from ._revoked import is_listed
 from ._spec import utf8
+from ._turns import Turns
 from ._upload import MAX_REQUEST
 
 _CONNECTIONS = 32
@@ -123,6 +124,10 @@ class _Connection(urllib3.connection.HTTPSConnection):
 class _Pool(urllib3.HTTPSConnectionPool):
     ConnectionCls = _Connection
 
+    def __init__(self, *args: Any, **options: Any) -> None:
+        super().__init__(*args, **options)
+        self.turns = Turns(_CONNECTIONS)
+
 
 def _pool(address: str, identity: _Identity) -> _Pool:
     match = _ADDRESS.fullmatch(address)
@@ -213,7 +218,8 @@ class Transport:
             limit, first = None, self._leader
             for i in (*range(first, len(self._pools)), *range(first)):
                 try:
-                    reply = _ask(self._pools[i], method, body)
+                    with self._pools[i].turns.take():
+                        reply = _ask(self._pools[i], method, body)
                 except (Unavailable, CertificateError) as error:
                     failures[self._addresses[i]] = error
                     in_doubt |= adds and isinstance(error, Unavailable)

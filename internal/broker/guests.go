@@ -66,10 +66,31 @@ func (l *Link) rulesFor(p *pool) *policy.Rules {
 	return &p.rules
 }
 
+// leaseFor returns that of a container's pool, which keeps its last one when it leaves the policy.
+func (l *Link) leaseFor(p *pool) grant.Lease {
+	if p == nil || p.rules.Lease.Expiry == 0 {
+		p = l.pool
+	}
+	return p.rules.Lease
+}
+
+// GuestsOn returns the pools of a node's containers that are not of its own pool. Its keys are their ids.
+func (c *Core) GuestsOn(node string) map[string]string {
+	pools := map[string]string{}
+	if l := c.byNode[node]; l != nil {
+		for id, p := range l.guests {
+			if p != nil {
+				pools[string(id)] = p.name
+			}
+		}
+	}
+	return pools
+}
+
 func (l *Link) longestLease() grant.Lease {
 	lease := l.pool.rules.Lease
 	for _, p := range l.guests {
-		lease = longer(lease, l.rulesFor(p).Lease)
+		lease = longer(lease, l.leaseFor(p))
 	}
 	return lease
 }
@@ -115,11 +136,11 @@ func (c *Core) deadlineIn(now mono.Time, p *pool, l *Link) (within time.Duration
 	if p == nil {
 		return strayWithin, container.Stopped
 	}
-	rules := l.rulesFor(p)
+	rules, own := l.rulesFor(p), l.leaseFor(p).Expiry
 	if now >= p.renewUntil { // As late as the lease of a node of its own could last.
-		within, why = p.silentAt.Add(renewWindow+rules.Lease.Expiry).Sub(now), container.LeaseExpired
+		within, why = p.silentAt.Add(renewWindow+own).Sub(now), container.LeaseExpired
 	}
-	if own := rules.Lease.Expiry; l.renewedAt != 0 && own < l.terms.Lease.Expiry {
+	if l.renewedAt != 0 && own < l.terms.Lease.Expiry {
 		if left := l.renewedAt.Add(own).Sub(now); why == 0 || left < within {
 			within, why = left, container.LeaseExpired
 		}

@@ -8,6 +8,7 @@ import (
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
@@ -89,6 +90,54 @@ func TestEachContainerOfAMovedNodeExpiresWithItsOwnScheduler(t *testing.T) {
 		w.run(time.Second)
 		n.wantDue(silent, 0, 0, 0, 0)
 	}
+}
+
+func TestAnOutageOfTheLedgerDoesNotLengthenAGuestsLease(t *testing.T) {
+	var p pool
+	beat := ledger.PoolStatus{LastBeat: time.Minute}
+	tick := func(after, onLedger time.Duration) time.Duration {
+		p.openWindows(storyStart.Add(after), storyStart.Add(after), api.Stamp{At: time.Minute + onLedger}, beat)
+		return p.silentAt.Sub(storyStart)
+	}
+	equal(t, "silent after", tick(time.Second, time.Second), ledger.SessionLife)
+	equal(t, "with an outage of 10 s", tick(12*time.Second, 2*time.Second), ledger.SessionLife)
+	beat.LastBeat += 3 * time.Second
+	equal(t, "with a new heartbeat", tick(13*time.Second, 3*time.Second), 13*time.Second+ledger.SessionLife)
+}
+
+func TestAPoolThatHasLeftThePolicyKeepsItsLease(t *testing.T) {
+	w, n := moved(t)
+	n.runsForOther("other's")
+	w.setPolicy("pools: [{name: other, match: {zone: a}, lease: {hold: 10s, expiry: 11s}}]")
+	w.setPolicy("{}")
+	n = n.relink(0, "guest", "other's")
+	died := w.now
+	w.other = api.Session{}
+	w.run(10 * time.Second)
+	n.wantDue("other's", container.LeaseExpired, died, 11*time.Second, 19*time.Second)
+}
+
+func TestAMovedNodeNamesThePoolsOfItsGuests(t *testing.T) {
+	_, n := moved(t)
+	n.runsForOther("native")
+	equal(t, "its guests", fmt.Sprint(n.host.GuestsOn("n")), "map[guest:default]")
+}
+
+func TestABrokerThatRestartedKnowsTheLeaseOfAPoolThatHasLeftThePolicy(t *testing.T) {
+	w, n := moved(t)
+	n.runsForOther("other's")
+	w.setPolicy("pools: [{name: other, match: {zone: a}, lease: {hold: 10s, expiry: 11s}}]")
+	w.setPolicy("{}")
+	died := w.now
+	w.hosts, w.session, w.other = nil, api.Session{}, api.Session{}
+	w.start(1)
+	n = n.relink(0, "guest", "other's")
+	w.run(10 * time.Second)
+	var broken error
+	if at, _ := n.due("other's"); at.Sub(died) > 19*time.Second {
+		broken = fmt.Errorf("it may stay for %v", at.Sub(died))
+	}
+	knownbug.Shows(t, "new-broker-lengthens-guests-lease", "it may stay", broken)
 }
 
 func TestAPoolsStopSwitchReachesItsContainersOnAMovedNode(t *testing.T) {

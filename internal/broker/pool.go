@@ -25,8 +25,10 @@ type pool struct {
 	transit    transit
 	alive      bool
 	lastBeat   time.Duration
-	silent     bool      // Its scheduler is, by the ledger's clock. An election alone ends alive, but does not set this.
-	silentAt   mono.Time // When it fell silent, or will unless it beats again.
+	silent     bool          // Its scheduler is, by the ledger's clock. An election alone ends alive, but does not set this.
+	silentAt   mono.Time     // When it fell silent, or will unless it beats again.
+	datedBeat  time.Duration // The heartbeat that silentBy follows from.
+	silentBy   mono.Time     // The latest that silentAt can be.
 	renewUntil mono.Time
 	growUntil  mono.Time
 	waiting    []*Link // They would grow if they could. Each is here once.
@@ -93,6 +95,8 @@ func (c *Core) adopt(now mono.Time, source ledger.Policy, closures []ledger.Clos
 		if p.policy = c.policy.Pool(p.name); p.policy != nil {
 			rules := c.rulesOf(p)
 			p.rules, changed[p] = rules, rules != p.rules
+		} else { // The ledger waits out no longer a lease before it calls a node lost.
+			p.rules.Lease = policy.Shorten(p.rules.Lease, c.policy.LongestLease())
 		}
 	}
 	for _, l := range slices.Clone(c.links) {

@@ -168,7 +168,7 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 		}
 	}
 	for _, s := range r.Pools {
-		c.pool(s.Name).openWindows(f.sent, r.Stamp, s)
+		c.pool(s.Name).openWindows(now, f.sent, r.Stamp, s)
 	}
 	if newEra { // Schedulers must hear a fresh stamp before a heartbeat of theirs can count.
 		for _, p := range c.pools {
@@ -196,9 +196,13 @@ func (c *Core) readMail(now mono.Time, mail []ledger.Mail) {
 	}
 }
 
-func (p *pool) openWindows(sent mono.Time, at api.Stamp, s ledger.PoolStatus) {
+func (p *pool) openWindows(now, sent mono.Time, at api.Stamp, s ledger.PoolStatus) {
 	left := s.LastBeat + ledger.SessionLife - at.At
-	p.alive, p.silent, p.silentAt = s.Alive, left < 0, sent.Add(left)
+	// The ledger's clock stands still in an outage, after which the same heartbeat would seem younger than it is.
+	if by := now.Add(left); p.silentBy == 0 || s.LastBeat != p.datedBeat || by < p.silentBy {
+		p.datedBeat, p.silentBy = s.LastBeat, by
+	}
+	p.alive, p.silent, p.silentAt = s.Alive, left < 0, min(sent.Add(left), p.silentBy)
 	if !s.Alive {
 		return
 	}

@@ -35,6 +35,9 @@ type Options struct {
 	TLS     *tls.Config // With a scheduler's certificate for the pool.
 	Standby bool        // Wait until the pool's scheduler is dead, in place of taking the pool from it.
 
+	// Learned is optional. It gives brokers that were learned elsewhere, as by an earlier Client, and must not block.
+	Learned func() []string
+
 	Dial     DialFunc         // Optional.
 	Observer session.Observer // Optional.
 	Logger   *slog.Logger     // Optional.
@@ -70,7 +73,7 @@ func New(o Options, handler session.Handler) (*Client, error) {
 	c := &Client{wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1)}
 	c.net = newTransport(c.Do, o.Pool, HTTPClient(o.TLS, o.Dial), cmp.Or(o.Logger, slog.Default()))
 	c.core = session.New(session.Config{
-		Pool: o.Pool, Seeds: o.Brokers, Standby: o.Standby, Observer: o.Observer, Check: check, MaxRound: maxRound,
+		Pool: o.Pool, Seeds: o.Brokers, Learned: o.Learned, Standby: o.Standby, Observer: o.Observer, Check: check, MaxRound: maxRound,
 	}, c.net, handler)
 	c.net.read = c.core.Read
 	return c, nil

@@ -40,6 +40,20 @@ func (c *Core) Brokers() (addresses []string) {
 	return addresses
 }
 
+// seeds returns every address at which a broker may be found. Those that were configured may all be dead.
+func (c *Core) seeds() []string {
+	all, learned := slices.Clone(c.config.Seeds), c.former
+	if c.config.Learned != nil {
+		learned = slices.Concat(c.config.Learned(), learned)
+	}
+	for _, address := range learned {
+		if !slices.Contains(all, address) {
+			all = append(all, address)
+		}
+	}
+	return all
+}
+
 // Feed takes one message of a connection's feed.
 func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
 	l := c.connOf(tag)
@@ -131,7 +145,7 @@ func (c *Core) tendConns(now mono.Time) {
 	if hopeful {
 		c.conns = slices.DeleteFunc(c.conns, func(l *conn) bool { return !l.listed && l.tag == 0 && l.failures > 0 })
 	} else { // Every known broker has failed. The seeds may name their successors.
-		for _, seed := range c.config.Seeds {
+		for _, seed := range c.seeds() {
 			c.connTo(now, seed)
 		}
 	}

@@ -37,9 +37,10 @@ const (
 // Config sets up a Core.
 type Config struct {
 	Pool     string
-	Seeds    []string // Addresses of brokers, at least one. The rest are learned.
-	Standby  bool     // Wait until the pool's scheduler is dead, in place of fencing it.
-	Observer Observer // Optional.
+	Seeds    []string        // Addresses of brokers, at least one. The rest are learned.
+	Learned  func() []string // Optional: more addresses, which were learned outside this Core.
+	Standby  bool            // Wait until the pool's scheduler is dead, in place of fencing it.
+	Observer Observer        // Optional.
 	// MaxRound, if set, bounds the requests that Window allows in one Step, and so how long that keeps answers and ends
 	// waiting. The driver must then step again at once while the Core is Pressed.
 	MaxRound int
@@ -68,6 +69,7 @@ type Core struct {
 	nextBeat mono.Time
 
 	conns    []*conn
+	former   []string  // The brokers of the last session.
 	listedAt api.Stamp // Of the newest list of brokers.
 
 	// Buffers for prefetch.go.
@@ -124,7 +126,8 @@ func (c *Core) open(now mono.Time) {
 		c.openTimedOut = true
 	}
 	if c.opening.due(now) {
-		seed := c.config.Seeds[c.opens%len(c.config.Seeds)]
+		seeds := c.seeds()
+		seed := seeds[c.opens%len(seeds)]
 		c.opens++
 		c.net.Open(c.begin(now, &c.opening), seed, api.Open{Pool: c.config.Pool, Standby: c.config.Standby})
 		if !c.openTimedOut {
@@ -171,7 +174,7 @@ func (c *Core) Fenced(now mono.Time, session api.Session) {
 	}
 	c.abandon(now, &c.following)
 	c.abandon(now, &c.stopping)
-	c.conns = nil
+	c.former, c.conns = c.Brokers(), nil
 	c.requests, c.ends = requests{held: map[container.ID]*entry{}}, ends{read: c.read}
 	c.forgetGrants(now)
 	c.handler.Lost(now)

@@ -29,7 +29,7 @@ func Present[API any](s Session, o *client.Options, dial func([]string, *tls.Con
 	return func() API {
 		var now []string
 		if s.Do(func(_ mono.Time, core *session.Core) { now = core.Brokers() }); len(now) == 0 {
-			now = o.Brokers
+			now = withoutSession(o)
 		}
 		mu.Lock()
 		defer mu.Unlock()
@@ -38,6 +38,15 @@ func Present[API any](s Session, o *client.Options, dial func([]string, *tls.Con
 		}
 		return brokers
 	}
+}
+
+// withoutSession returns the brokers that o names, and then those that it has learned.
+func withoutSession(o *client.Options) []string {
+	if o.Learned == nil {
+		return o.Brokers
+	}
+	named := func(address string) bool { return slices.Contains(o.Brokers, address) }
+	return slices.Concat(o.Brokers, slices.DeleteFunc(slices.Clone(o.Learned()), named))
 }
 
 // Operators gives the present brokers' OperatorService.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -95,11 +96,19 @@ func (s *server) borrowRevoked(ctx context.Context) error {
 }
 
 func (s operatorAPI) ListRevoked(_ context.Context, r *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
+	if len(r.GetPadding()) > 16<<10 {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("padding: is over 16 KiB"))
+	}
 	list, err := s.presentRevoked()
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.ListRevokedResponse{Version: pki.ListVersion(list.Serials)}
+	response := &pb.ListRevokedResponse{Version: pki.ListVersion(list.Serials), Padding: r.GetPadding()}
+	s.with(func(mono.Time) {
+		for _, b := range s.core.Brokers() {
+			response.Brokers = append(response.Brokers, b.Address)
+		}
+	})
 	if response.GetVersion() != r.GetKnownVersion() {
 		response.Serials = list.Serials
 	}

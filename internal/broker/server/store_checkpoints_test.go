@@ -11,6 +11,7 @@ import (
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
@@ -62,6 +63,20 @@ func TestABrokerHasAnAgentDeleteTheCheckpointsThatItStillFinds(t *testing.T) {
 	equal(t, "the order", <-told, "new: left")
 	must(0, shared.DeleteCheckpoint(t.Context(), "left"))
 	equal(t, "pending afterwards", must(ask("gone", "left")), "")
+}
+
+func TestAPoolsKeyDoesNotNameAnotherPoolsCheckpoint(t *testing.T) {
+	c, dir := newCluster(t, 0), t.TempDir()
+	shared := must(bucket.Flags{Store: dir}.Open())
+	must(0, os.MkdirAll(filepath.Join(dir, "v1/checkpoints/left.saves"), 0o700))
+	must(0, os.WriteFile(filepath.Join(dir, "v1/checkpoints/left.saves/1.a.tar"), nil, 0o600))
+	other := c.as(c.addBroker(func(o *Options) { o.Store = shared }), pki.Scheduler, "other")
+	ask := func(key string) error {
+		return errOf(other.DeleteCheckpoints(t.Context(), &pb.DeleteCheckpointsRequest{Keys: []string{key}}))
+	}
+	c.eventually("the store has been looked at", func() bool { return ask("gone") == nil })
+	// It finds the checkpoint, and lacks only an agent to delete it.
+	knownbug.Shows(t, "other-pool-deletes-checkpoint", "only agents delete", ask("left"))
 }
 
 func beat(t *testing.T, conn *wire.Conn, epoch grant.Epoch) {

@@ -1,8 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
@@ -18,16 +21,29 @@ func (s operatorAPI) ListLiveUsage(ctx context.Context, r *pb.ListLiveUsageReque
 		return nil, err
 	}
 	reply, err := s.liveUsageOn(ctx, r)
-	if err == nil && !maySee(ctx, reply.GetPool()) {
-		return nil, errNoNode
+	if err != nil {
+		return nil, err
 	}
-	return reply, err
+	reply.Containers = slices.DeleteFunc(reply.GetContainers(), func(u *pb.LiveUsage) bool {
+		return !maySee(ctx, cmp.Or(reply.GetGuestPools()[u.GetId()], reply.GetPool()))
+	})
+	maps.DeleteFunc(reply.GetGuestPools(), func(_, pool string) bool { return !maySee(ctx, pool) })
+	if !maySee(ctx, reply.GetPool()) {
+		if reply.Pool = ""; len(reply.GetGuestPools()) == 0 {
+			return nil, errNoNode
+		}
+	}
+	return reply, nil
 }
 
 // liveUsageOn finds the node's broker by asking them all, since a question to the ledger would cost a commit.
 func (s *server) liveUsageOn(ctx context.Context, r *pb.ListLiveUsageRequest) (*pb.ListLiveUsageResponse, error) {
 	var view broker.NodeView
-	s.with(func(mono.Time) { view, _ = s.core.Node(r.GetNode()) })
+	var guests map[string]string
+	s.with(func(mono.Time) {
+		view, _ = s.core.Node(r.GetNode())
+		guests = s.core.GuestsOn(r.GetNode())
+	})
 	a, here := view.Conn.(*agent)
 	switch {
 	case !here:
@@ -41,5 +57,5 @@ func (s *server) liveUsageOn(ctx context.Context, r *pb.ListLiveUsageRequest) (*
 	if err != nil {
 		return nil, fmt.Errorf("node %s did not answer: %w", r.GetNode(), err)
 	}
-	return &pb.ListLiveUsageResponse{Pool: view.Pool, Containers: apipb.Each(reply.Containers, apipb.LiveUsageTo)}, nil
+	return &pb.ListLiveUsageResponse{Pool: view.Pool, GuestPools: guests, Containers: apipb.Each(reply.Containers, apipb.LiveUsageTo)}, nil
 }

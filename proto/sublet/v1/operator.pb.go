@@ -1711,10 +1711,12 @@ type ListLiveUsageResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
 	Containers []*LiveUsage `protobuf:"bytes,1,rep,name=containers,proto3" json:"containers,omitempty"`
-	// The node's.
+	// The node's, if the caller may see that pool.
 	Pool string `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
 	// Its agent is of 0.3.0, and can't be asked.
-	TooOld        bool `protobuf:"varint,3,opt,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
+	TooOld bool `protobuf:"varint,3,opt,name=too_old,json=tooOld,proto3" json:"too_old,omitempty"`
+	// By id, the pool of each container that was started before the node changed pool.
+	GuestPools    map[string]string `protobuf:"bytes,4,rep,name=guest_pools,json=guestPools,proto3" json:"guest_pools,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1768,6 +1770,13 @@ func (x *ListLiveUsageResponse) GetTooOld() bool {
 		return x.TooOld
 	}
 	return false
+}
+
+func (x *ListLiveUsageResponse) GetGuestPools() map[string]string {
+	if x != nil {
+		return x.GuestPools
+	}
+	return nil
 }
 
 type GetHeatMapRequest struct {
@@ -3036,7 +3045,9 @@ func (*RevokeResponse) Descriptor() ([]byte, []int) {
 type ListRevokedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If this is still the version, the response leaves out the serials.
-	KnownVersion  string `protobuf:"bytes,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	KnownVersion string `protobuf:"bytes,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	// At most 16 KiB, which the response repeats. It shows whether large packets pass both ways.
+	Padding       []byte `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3078,12 +3089,22 @@ func (x *ListRevokedRequest) GetKnownVersion() string {
 	return ""
 }
 
+func (x *ListRevokedRequest) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 type ListRevokedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted as text. Beside serial numbers, it has ROLE/NAME@TIME for each name that the authority has revoked:
 	// that ends every certificate of the name that was enrolled before then.
-	Serials       []string `protobuf:"bytes,1,rep,name=serials,proto3" json:"serials,omitempty"`
-	Version       string   `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	Serials []string `protobuf:"bytes,1,rep,name=serials,proto3" json:"serials,omitempty"`
+	Version string   `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	Padding []byte   `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
+	// The addresses of the live brokers, any of which may be asked next.
+	Brokers       []string `protobuf:"bytes,4,rep,name=brokers,proto3" json:"brokers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3130,6 +3151,20 @@ func (x *ListRevokedResponse) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *ListRevokedResponse) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+func (x *ListRevokedResponse) GetBrokers() []string {
+	if x != nil {
+		return x.Brokers
+	}
+	return nil
 }
 
 var File_sublet_v1_operator_proto protoreflect.FileDescriptor
@@ -3315,13 +3350,18 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x0fGetNodeResponse\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.sublet.v1.NodeR\x04node\"*\n" +
 	"\x14ListLiveUsageRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"z\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x8c\x02\n" +
 	"\x15ListLiveUsageResponse\x124\n" +
 	"\n" +
 	"containers\x18\x01 \x03(\v2\x14.sublet.v1.LiveUsageR\n" +
 	"containers\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x17\n" +
-	"\atoo_old\x18\x03 \x01(\bR\x06tooOld\"'\n" +
+	"\atoo_old\x18\x03 \x01(\bR\x06tooOld\x12Q\n" +
+	"\vguest_pools\x18\x04 \x03(\v20.sublet.v1.ListLiveUsageResponse.GuestPoolsEntryR\n" +
+	"guestPools\x1a=\n" +
+	"\x0fGuestPoolsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"'\n" +
 	"\x11GetHeatMapRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\"i\n" +
 	"\x12GetHeatMapResponse\x12\x14\n" +
@@ -3404,12 +3444,15 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\x12\x16\n" +
 	"\x06forget\x18\x02 \x03(\tR\x06forget\"\x10\n" +
-	"\x0eRevokeResponse\"9\n" +
+	"\x0eRevokeResponse\"S\n" +
 	"\x12ListRevokedRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\tR\fknownVersion\"I\n" +
+	"\rknown_version\x18\x01 \x01(\tR\fknownVersion\x12\x18\n" +
+	"\apadding\x18\x02 \x01(\fR\apadding\"}\n" +
 	"\x13ListRevokedResponse\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\tR\aversion2\xbc\v\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\x12\x18\n" +
+	"\apadding\x18\x03 \x01(\fR\apadding\x12\x18\n" +
+	"\abrokers\x18\x04 \x03(\tR\abrokers2\xbc\v\n" +
 	"\x0fOperatorService\x12K\n" +
 	"\tGetStatus\x12\x1b.sublet.v1.GetStatusRequest\x1a\x1c.sublet.v1.GetStatusResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\bGetTeams\x12\x1a.sublet.v1.GetTeamsRequest\x1a\x1b.sublet.v1.GetTeamsResponse\"\x03\x90\x02\x01\x12K\n" +
@@ -3444,7 +3487,7 @@ func file_sublet_v1_operator_proto_rawDescGZIP() []byte {
 	return file_sublet_v1_operator_proto_rawDescData
 }
 
-var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_sublet_v1_operator_proto_goTypes = []any{
 	(*GetTeamsRequest)(nil),          // 0: sublet.v1.GetTeamsRequest
 	(*GetTeamsResponse)(nil),         // 1: sublet.v1.GetTeamsResponse
@@ -3492,110 +3535,112 @@ var file_sublet_v1_operator_proto_goTypes = []any{
 	nil,                              // 43: sublet.v1.Totals.NodesByBoundEntry
 	nil,                              // 44: sublet.v1.Node.LabelsEntry
 	nil,                              // 45: sublet.v1.ListNodesRequest.LabelsEntry
-	(*Team)(nil),                     // 46: sublet.v1.Team
-	(*Resources)(nil),                // 47: sublet.v1.Resources
-	(*durationpb.Duration)(nil),      // 48: google.protobuf.Duration
-	(*Grant)(nil),                    // 49: sublet.v1.Grant
-	(*timestamppb.Timestamp)(nil),    // 50: google.protobuf.Timestamp
-	(*LiveUsage)(nil),                // 51: sublet.v1.LiveUsage
+	nil,                              // 46: sublet.v1.ListLiveUsageResponse.GuestPoolsEntry
+	(*Team)(nil),                     // 47: sublet.v1.Team
+	(*Resources)(nil),                // 48: sublet.v1.Resources
+	(*durationpb.Duration)(nil),      // 49: google.protobuf.Duration
+	(*Grant)(nil),                    // 50: sublet.v1.Grant
+	(*timestamppb.Timestamp)(nil),    // 51: google.protobuf.Timestamp
+	(*LiveUsage)(nil),                // 52: sublet.v1.LiveUsage
 }
 var file_sublet_v1_operator_proto_depIdxs = []int32{
-	46, // 0: sublet.v1.GetTeamsResponse.teams:type_name -> sublet.v1.Team
-	47, // 1: sublet.v1.GetTeamsResponse.idle:type_name -> sublet.v1.Resources
+	47, // 0: sublet.v1.GetTeamsResponse.teams:type_name -> sublet.v1.Team
+	48, // 1: sublet.v1.GetTeamsResponse.idle:type_name -> sublet.v1.Resources
 	4,  // 2: sublet.v1.GetStatusResponse.brokers:type_name -> sublet.v1.BrokerStatus
 	5,  // 3: sublet.v1.GetStatusResponse.members:type_name -> sublet.v1.MemberStatus
 	6,  // 4: sublet.v1.GetStatusResponse.pools:type_name -> sublet.v1.Pool
 	7,  // 5: sublet.v1.GetStatusResponse.totals:type_name -> sublet.v1.Totals
-	48, // 6: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
-	48, // 7: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
+	49, // 6: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
+	49, // 7: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
 	41, // 8: sublet.v1.BrokerStatus.ends:type_name -> sublet.v1.BrokerStatus.EndsEntry
-	48, // 9: sublet.v1.BrokerStatus.max_lease:type_name -> google.protobuf.Duration
-	48, // 10: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
+	49, // 9: sublet.v1.BrokerStatus.max_lease:type_name -> google.protobuf.Duration
+	49, // 10: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
 	7,  // 11: sublet.v1.Pool.totals:type_name -> sublet.v1.Totals
 	42, // 12: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
-	47, // 13: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
-	47, // 14: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
-	47, // 15: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
-	47, // 16: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
-	47, // 17: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
-	47, // 18: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
-	47, // 19: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
-	47, // 20: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
-	47, // 21: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
+	48, // 13: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
+	48, // 14: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
+	48, // 15: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
+	48, // 16: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
+	48, // 17: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
+	48, // 18: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
+	48, // 19: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
+	48, // 20: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
+	48, // 21: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
 	43, // 22: sublet.v1.Totals.nodes_by_bound:type_name -> sublet.v1.Totals.NodesByBoundEntry
 	44, // 23: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
-	47, // 24: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
-	47, // 25: sublet.v1.Node.services:type_name -> sublet.v1.Resources
-	47, // 26: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
-	47, // 27: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
-	47, // 28: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
-	49, // 29: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
-	47, // 30: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
-	47, // 31: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
-	50, // 32: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
-	48, // 33: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
-	48, // 34: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
+	48, // 24: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
+	48, // 25: sublet.v1.Node.services:type_name -> sublet.v1.Resources
+	48, // 26: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
+	48, // 27: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
+	48, // 28: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
+	50, // 29: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
+	48, // 30: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
+	48, // 31: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
+	51, // 32: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
+	49, // 33: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
+	49, // 34: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
 	45, // 35: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
 	8,  // 36: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
-	48, // 37: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
+	49, // 37: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
 	11, // 38: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
 	8,  // 39: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
-	51, // 40: sublet.v1.ListLiveUsageResponse.containers:type_name -> sublet.v1.LiveUsage
-	50, // 41: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
-	20, // 42: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
-	20, // 43: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
-	50, // 44: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
-	27, // 45: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
-	47, // 46: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
-	47, // 47: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
-	47, // 48: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
-	48, // 49: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
-	50, // 50: sublet.v1.Closure.drain_by:type_name -> google.protobuf.Timestamp
-	50, // 51: sublet.v1.Closure.set_at:type_name -> google.protobuf.Timestamp
-	34, // 52: sublet.v1.ListClosuresResponse.closures:type_name -> sublet.v1.Closure
-	2,  // 53: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
-	0,  // 54: sublet.v1.OperatorService.GetTeams:input_type -> sublet.v1.GetTeamsRequest
-	9,  // 55: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
-	12, // 56: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
-	14, // 57: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
-	16, // 58: sublet.v1.OperatorService.ListLiveUsage:input_type -> sublet.v1.ListLiveUsageRequest
-	18, // 59: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
-	22, // 60: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
-	23, // 61: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
-	25, // 62: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
-	28, // 63: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
-	29, // 64: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
-	30, // 65: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
-	31, // 66: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
-	32, // 67: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
-	33, // 68: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
-	35, // 69: sublet.v1.OperatorService.ListClosures:input_type -> sublet.v1.ListClosuresRequest
-	37, // 70: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
-	39, // 71: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
-	3,  // 72: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
-	1,  // 73: sublet.v1.OperatorService.GetTeams:output_type -> sublet.v1.GetTeamsResponse
-	10, // 74: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
-	13, // 75: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
-	15, // 76: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
-	17, // 77: sublet.v1.OperatorService.ListLiveUsage:output_type -> sublet.v1.ListLiveUsageResponse
-	19, // 78: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
-	21, // 79: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
-	24, // 80: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
-	26, // 81: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
-	21, // 82: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
-	21, // 83: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
-	21, // 84: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
-	21, // 85: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
-	21, // 86: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
-	21, // 87: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
-	36, // 88: sublet.v1.OperatorService.ListClosures:output_type -> sublet.v1.ListClosuresResponse
-	38, // 89: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
-	40, // 90: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
-	72, // [72:91] is the sub-list for method output_type
-	53, // [53:72] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	52, // 40: sublet.v1.ListLiveUsageResponse.containers:type_name -> sublet.v1.LiveUsage
+	46, // 41: sublet.v1.ListLiveUsageResponse.guest_pools:type_name -> sublet.v1.ListLiveUsageResponse.GuestPoolsEntry
+	51, // 42: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
+	20, // 43: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
+	20, // 44: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
+	51, // 45: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
+	27, // 46: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
+	48, // 47: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
+	48, // 48: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
+	48, // 49: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
+	49, // 50: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
+	51, // 51: sublet.v1.Closure.drain_by:type_name -> google.protobuf.Timestamp
+	51, // 52: sublet.v1.Closure.set_at:type_name -> google.protobuf.Timestamp
+	34, // 53: sublet.v1.ListClosuresResponse.closures:type_name -> sublet.v1.Closure
+	2,  // 54: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
+	0,  // 55: sublet.v1.OperatorService.GetTeams:input_type -> sublet.v1.GetTeamsRequest
+	9,  // 56: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
+	12, // 57: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
+	14, // 58: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
+	16, // 59: sublet.v1.OperatorService.ListLiveUsage:input_type -> sublet.v1.ListLiveUsageRequest
+	18, // 60: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
+	22, // 61: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
+	23, // 62: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
+	25, // 63: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
+	28, // 64: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
+	29, // 65: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
+	30, // 66: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
+	31, // 67: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
+	32, // 68: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
+	33, // 69: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
+	35, // 70: sublet.v1.OperatorService.ListClosures:input_type -> sublet.v1.ListClosuresRequest
+	37, // 71: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
+	39, // 72: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
+	3,  // 73: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
+	1,  // 74: sublet.v1.OperatorService.GetTeams:output_type -> sublet.v1.GetTeamsResponse
+	10, // 75: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
+	13, // 76: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
+	15, // 77: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
+	17, // 78: sublet.v1.OperatorService.ListLiveUsage:output_type -> sublet.v1.ListLiveUsageResponse
+	19, // 79: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
+	21, // 80: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
+	24, // 81: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
+	26, // 82: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
+	21, // 83: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
+	21, // 84: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
+	21, // 85: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
+	21, // 86: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
+	21, // 87: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
+	21, // 88: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
+	36, // 89: sublet.v1.OperatorService.ListClosures:output_type -> sublet.v1.ListClosuresResponse
+	38, // 90: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
+	40, // 91: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
+	73, // [73:92] is the sub-list for method output_type
+	54, // [54:73] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_operator_proto_init() }
@@ -3613,7 +3658,7 @@ func file_sublet_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_operator_proto_rawDesc), len(file_sublet_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -5,7 +5,6 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/batch/upstream"
-	"sublet.example/sublet/mono"
 )
 
 func (s *Scheduler) operators() upstream.Operators {
@@ -20,8 +19,5 @@ func (s *Scheduler) followRevoked(ctx context.Context) {
 		}
 	}
 	defer save()
-	upstream.FollowRevoked(ctx, s.revoked, s.operators(), func() {
-		s.heardAt.Store(int64(mono.Now()))
-		save()
-	})
+	upstream.FollowRevoked(ctx, s.revoked, s.operators(), save)
 }

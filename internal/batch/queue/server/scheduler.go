@@ -92,8 +92,8 @@ type Scheduler struct {
 	live       *liveUsage
 	tickets    tickets
 	paused     atomic.Bool
-	gap        atomic.Bool  // It has found its queue behind the ledger.
-	heardAt    atomic.Int64 // A mono.Time: when a broker last answered.
+	gap        atomic.Bool // It has found its queue behind the ledger.
+	contact    upstream.Contact
 
 	life    context.Context // Ends before the log is closed, or when the database fails.
 	stop    context.CancelCauseFunc
@@ -113,6 +113,7 @@ func New(o Options) (*Scheduler, error) {
 		o.Name, o.Replicas = loneMember.Name, []raftlog.Peer{loneMember}
 	}
 	s := &Scheduler{options: o, diskSpace: diskSpace, submitting: semaphore.NewWeighted(int64(maxSubmitting))}
+	s.options.Client.Learned = s.contact.Brokers
 	s.live = newLiveUsage(s.operators())
 	s.outputs = upstream.Present(s, &s.options.Client, client.NewBrokers)
 	s.execs = upstream.Present(s, &s.options.Client, client.NewExecs)
@@ -201,6 +202,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	if s.options.Listener != nil {
 		g.Go(func() error { return s.serve(running) })
 		g.Go(func() error { s.followRevoked(running); return nil })
+		g.Go(func() error { s.contact.Keep(running, s, s.options.Client); return nil })
 	}
 	if !s.options.alone() {
 		g.Go(func() error { s.foundIfFirst(running); return nil })

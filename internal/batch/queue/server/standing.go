@@ -43,7 +43,7 @@ func (s *Scheduler) standing() *pb.GetReplicaResponse {
 }
 
 func (s *Scheduler) reachesBrokers() bool {
-	heardAt := mono.Time(s.heardAt.Load())
+	heardAt := s.contact.HeardAt()
 	return heardAt != 0 && mono.Now().Sub(heardAt) < cutOffAfter
 }
 

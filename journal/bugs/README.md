@@ -185,6 +185,7 @@
 - [`run --detach` took a silent pipe for an empty one](detach-took-a-silent-pipe-for-empty.md)
 - [A task that outgrew a disk starved its node](disk-filler-starves-node.md)
 - [Names that the kernel could drop kept a task out](dropped-memory-counted-as-used.md)
+- [`exec` died behind a pager](exec-died-behind-a-pager.md)
 - [`exec` ignored a signal while nobody read its output](exec-ignored-a-signal.md)
 - [An executor's call failed for good when its node's gateway died](executor-call-failed-with-the-gateway.md)
 - [An executor's calls shared one object](executor-calls-shared-an-object.md)
@@ -209,6 +210,8 @@
 - [The gateway's memory got a service killed](gateway-memory-killed-a-service.md)
 - [Batch's traffic ran on a core that a service had to itself](gateway-ran-on-a-services-own-core.md)
 - [A glob kept only a link, or the opposite of what was meant](glob-kept-other-than-was-meant.md)
+- [A task on a node that changed pool showed no usage](guest-had-no-live-usage.md)
+- [Containers on a node that changed pool outlived their lease](guest-outlived-its-lease.md)
 - [An agent with `network: host` forgot the networks that it adopted](host-network-forgot-adopted-tasks.md)
 - [The envelope alone missed a promise in one hostile surge in 600](hostile-planner-breaks-through.md)
 - [Batch that read its own image made the kubelet evict a service](image-cache-evicts-service.md)
@@ -224,6 +227,7 @@
 - [Jobs ran, and succeeded, on input that nobody meant](jobs-ran-on-the-wrong-input.md)
 - [Keep-alives were the gateway's, and not the task's](keep-alives-were-the-gateways.md)
 - [The kernel killed a service while a victim's memory was on its way back](kernel-killed-a-service-behind-a-victim.md)
+- [A keyed submission could not be repeated once it was due](key-refused-once-due.md)
 - [A killed fetch left its draft inside the result](killed-fetch-left-its-draft.md)
 - [Kills for a lease counted on a write that failed](kills-for-a-lease-counted-on-a-write.md)
 - [Kills that broke promises under a hostile planner](kills-that-broke-promises-under-a-hostile-planner.md)
@@ -278,7 +282,9 @@
 - [Pods started behind a restore of etcd, or a cordon](pods-started-behind-a-restore-or-a-cordon.md)
 - [`policy set` shut out nodes that it could not see](policy-set-shut-out-unseen-nodes.md)
 - [Pulls gave an old build, or never recovered from one fault](pulls-gave-old-builds-or-never-recovered.md)
+- [In Python, `exec` misread its files](python-exec-misread-its-files.md)
 - [Python showed old state as current, and waited past its timeout](python-hid-an-outage.md)
+- [In Python, waiting threads starved the rest](python-threads-starved.md)
 - [Refusals gave the wrong reason](refusals-gave-the-wrong-reason.md)
 - [A job that every node refused did not fail while they were full](refused-job-never-fails.md)
 - [A refused job starved others, slept beside an empty node, or failed](refused-jobs-starved-slept-or-failed.md)
@@ -303,6 +309,7 @@
 - [S3's missing permissions and keys showed late, or not at all](s3-permissions.md)
 - [A reply that was not S3's passed for a write, or for an empty listing](s3-reply-passed-for-a-success.md)
 - [Saving a result followed a link that a task had left](saving-followed-a-tasks-link.md)
+- [A scheduler behind a small MTU kept the lead](scheduler-behind-a-small-mtu-kept-the-lead.md)
 - [A scheduler used, and swept, another cluster's store](scheduler-used-another-clusters-store.md)
 - [`sublet schedulers` passed with two of five dead](schedulers-passed-with-dead-voters.md)
 - [A second `--node-selector` replaced the first](second-selector-replaced-the-first.md)
@@ -324,6 +331,7 @@
 - [A node whose store was not mounted stored results on its own disk](store-not-mounted.md)
 - [The survivors of a kill for memory committed a cut checkpoint](survivors-of-a-kill-committed-a-checkpoint.md)
 - [The sweepers' memory was taken from the containers' room](sweepers-passed-for-other-processes.md)
+- [A takeover forgot the brokers that had been learned](takeover-forgot-learned-brokers.md)
 - [Tasks lost their turn under a total or a quota](tasks-lost-their-turn.md)
 - [Three tests of the node failed now and then in the emulated guests](tests-that-failed-in-the-emulator.md)
 - [The adapter never heard of revocations, and a scheduler could ask only the revoked broker](the-adapter-never-heard-of-revocations.md)

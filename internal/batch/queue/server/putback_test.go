@@ -23,7 +23,10 @@ func snapshotDisk(t *testing.T, dir string) (putBack func()) {
 			return do(name)
 		}))
 	}
+	origin := filepath.Join(t.TempDir(), originFile) // Each start replaces that file, so a second name keeps its inode.
+	must(0, os.Link(filepath.Join(dir, originFile), origin))
 	return func() {
+		must(0, os.Rename(origin, filepath.Join(dir, originFile)))
 		eachFile(dir, func(name string) error {
 			if _, err := os.Stat(filepath.Join(snapshot, name)); !errors.Is(err, fs.ErrNotExist) {
 				return err

@@ -53,6 +53,7 @@
 - [A job came back from the store in another state](a-job-came-back-in-another-state.md)
 - [A Job that was deleted and made again started a part of its group](a-job-made-again-started-in-part.md)
 - [A kept node was never given up](a-kept-node-was-never-given-up.md)
+- [A kill for memory named no service](a-kill-named-no-service.md)
 - [A kill during a member's first start left a folder that was called damaged](a-killed-first-start-read-as-damage.md)
 - [A task succeeded although a leftover was killed in mid-work](a-killed-leftover-cut-a-success.md)
 - [A kubelet that died in a container's start failed the pod's Job](a-kubelets-death-failed-a-job.md)

@@ -1,27 +1,22 @@
 package reclaim
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
 )
 
-func TestARacesKillCanNameTheServiceThatGrew(t *testing.T) {
-	var m Memory
-	s := &host.Sample{Capacity: grant.Resources{Memory: 64 * grant.GiB}, Services: []host.Service{{Name: "db", Memory: 8 * grant.GiB}, {Name: "web", Memory: grant.GiB}}}
-	for _, look := range []struct {
-		web, other grant.Bytes
-		want       string
-	}{{1, 0, ""}, {2, 0, "web"}, {2, 0, "web"}, {3, 2, "other processes"}} {
-		s.Services[1].Memory, s.OtherMemory = look.web*grant.GiB, look.other*grant.GiB
-		s.At = s.At.Add(host.Step)
-		if m.read(s, nil); m.grower != look.want {
-			t.Errorf("%+v: got %q", look, m.grower)
+func TestAFirstLookNamesAServiceThatHoldsMoreThanAllDidBefore(t *testing.T) {
+	for before, named := range map[grant.Bytes]bool{100 * grant.MiB: true, grant.GiB: false} {
+		var m Memory
+		m.Resume(mono.Time(time.Second), before)
+		m.read(&host.Sample{At: mono.Time(2 * time.Second), Services: []host.Service{{Name: "web", Memory: grant.GiB}}}, nil)
+		if said := m.DescribeUse(); strings.HasSuffix(said, "web most") != named {
+			t.Errorf("after %v it says %q", before, said)
 		}
-	}
-	s.At = s.At.Add(3 * Restore)
-	if m.read(s, nil); m.grower != "" {
-		t.Errorf("long after, it is %q", m.grower)
 	}
 }

@@ -45,7 +45,7 @@ type holder struct {
 	held grant.Bytes
 }
 
-// noteGrower goes only by those that it has seen before: the largest may be idle.
+// noteGrower comes before timeGrowth. The largest may be idle, so one that it has not seen is taken to have held all that was held before.
 func (m *Memory) noteGrower(s *host.Sample) {
 	if len(m.each) != len(s.Services)+1 {
 		m.each, m.grower = make([]holder, len(s.Services)+1), ""
@@ -58,6 +58,9 @@ func (m *Memory) noteGrower(s *host.Sample) {
 		is := holder{Others, s.OtherMemory}
 		if i < len(s.Services) {
 			is = holder{s.Services[i].Name, s.Services[i].Memory}
+		}
+		if is.name != was.name && m.timedAt != 0 {
+			was = holder{is.name, m.timed}
 		}
 		if is.name == was.name && is.held-was.held > most {
 			m.grower, m.grewAt, most = is.name, s.At, is.held-was.held
@@ -101,8 +104,8 @@ func (m *Memory) read(s *host.Sample, containers []host.Container) {
 	usable := s.Capacity.Memory - s.MemoryFloor
 	m.Used, m.Idle, m.Free = m.running+held, usable-m.running-held, usable-m.running-s.BatchMemory
 	m.Reserve, m.promised = reserveOf(s), held
-	m.timeGrowth(s)
 	m.noteGrower(s)
+	m.timeGrowth(s)
 
 	for i := range containers {
 		if k := &containers[i]; k.Phase == host.Dying {

@@ -33,6 +33,10 @@ class Pipelines(Case):
         self.assertEqual((job.running, job.estimate.finish, job.estimate.at_risk), (0, None, True))
         self.assertIsNone(self.ads.cancel(job).estimate)
 
+    def test_a_keyed_submission_may_be_due_already(self) -> None:
+        job = self.ads.submit(QUICK, key="overdue", finish_by=timedelta(hours=-1))
+        self.assertEqual(self.ads.wait(job, timeout=120).succeeded, 1)
+
     def test_a_time_of_day_is_its_next_occurrence(self) -> None:
         now = datetime.now(timezone.utc)
         for hour in range(24):

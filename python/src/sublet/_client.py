@@ -156,7 +156,7 @@ class Client:
             raise InvalidArgument("tasks: must be a list; for a number of tasks, give array")
         _spec.expect("workdir", workdir, str)
         places, uploader = _spec.Places(image, workdir), Uploader(self._transport.call, team)
-        key = key or token_hex(16)
+        keyed, key = bool(key), key or token_hex(16)
         with _repeatable(key, "added"):  # These upload. An earlier call with the key may have added the job.
             shared, shared_stdin = _spec.files("files", files, places, uploader), _spec.content("stdin", stdin)
             taken = {_spec.landing(file["path"]) for file in shared}
@@ -179,7 +179,7 @@ class Client:
                 max_memory_bytes=_options.memory("max_memory", max_memory),
                 max_running=_options.max_running(max_running),
                 together=together or None,
-                finish_by=_options.finish_by(finish_by),
+                finish_by=_options.finish_by(finish_by, keyed=keyed),
                 after_any=_ids("after_any", after_any) or None,
             ),
             "team": team,

@@ -18,9 +18,6 @@ const (
 	mappedPrice = 0.025 / float64(grant.GiB)
 )
 
-// What it costs to end a process, and each of its threads.
-const processPrice, threadPrice = 100e-6, 25e-6
-
 // contention returns how many times dearer small pages are, while so many victims free them on a machine of so many cores.
 func contention(victims, cores float64) float64 {
 	x := (min(max(victims, 1), contendedAt) - 1) / (contendedAt - 1)
@@ -43,7 +40,7 @@ type Pages struct {
 	// Aside is the part of Small that its other processes hold, beside the largest. Each frees its own on another core.
 	Aside    grant.Bytes
 	Inodes   grant.Bytes
-	Overhead host.Overhead
+	overhead overhead
 	Priority int32
 	Dying    bool
 }
@@ -55,7 +52,7 @@ const mostAside = 3
 func PagesOf(k *host.Container) Pages {
 	p := Pages{
 		Memory: k.Memory, Request: k.Request.Memory, Huge: min(k.Huge, k.Memory), Small: max(0, k.Memory-k.Huge-k.Dirty),
-		Inodes: k.Inodes, Overhead: k.Overhead, Priority: k.Priority, Dying: k.Phase >= host.Dying,
+		Inodes: k.Inodes, overhead: overheadOf(&k.Overhead), Priority: k.Priority, Dying: k.Phase >= host.Dying,
 	}
 	if k.LargestShare > 0 {
 		p.Aside = grant.Bytes((1 - min(max(k.LargestShare, 1.0/mostAside), 1)) * float64(p.Small))
@@ -79,55 +76,33 @@ func (p Pages) Filled(huge float64) Pages {
 
 // Cost returns the core-seconds that it takes to free the pages, with no other victim.
 func (p Pages) Cost() float64 {
-	return hugePrice*float64(p.Huge) + smallPrice*float64(p.Small) + objectPrice*float64(p.Inodes) + p.overheadCost()
-}
-
-func (p Pages) overheadCost() float64 {
-	return p.processesCost() + threadPrice*float64(p.Overhead.Threads) + objectPrice*float64(p.Overhead.Objects)
+	return hugePrice*float64(p.Huge) + smallPrice*float64(p.Small) + objectPrice*float64(p.Inodes) + p.overhead.cost
 }
 
 // MostlyOverhead reports whether that is what makes the pages slow to free.
 func (p Pages) MostlyOverhead() bool {
-	return p.overheadCost() > max(p.Cost()/2, KillLatency.Seconds())
-}
-
-// processesCost returns the part of the overhead that each process pays on a core of its own.
-func (p Pages) processesCost() float64 {
-	return p.mappedCost() + processPrice*float64(p.Overhead.Processes)
-}
-
-// spread returns how much of that is paid beside the largest process.
-func (p Pages) spread() float64 {
-	if p.Overhead.Spread <= 1 {
-		return 0
-	}
-	return p.processesCost() * (1 - 1/min(p.Overhead.Spread, contendedAt))
+	return p.overhead.cost > max(p.Cost()/2, KillLatency.Seconds())
 }
 
 // Time returns the seconds that this takes.
-func (p Pages) Time() float64 { return p.Cost() - smallPrice*float64(p.Aside) - p.spread() }
+func (p Pages) Time() float64 { return p.Cost() - smallPrice*float64(p.Aside) - p.overhead.spread }
 
 // AsSmall returns the amount of small pages that would cost as much to free. No node takes more of those than one process frees in
 // time, so overhead that several share out counts only up to what the roomiest nodes take.
 func (p Pages) AsSmall() grant.Bytes {
 	const roomiest = 0.8
-	return grant.Bytes(min(p.Cost(), max(p.Cost()-p.spread(), roomiest*LongestTeardown.Seconds())) / smallPrice)
+	return grant.Bytes(min(p.Cost(), max(p.Cost()-p.overhead.spread, roomiest*LongestTeardown.Seconds())) / smallPrice)
 }
 
 // smallCost returns the part of the cost that rises with contention.
 func (p Pages) smallCost() float64 { return smallPrice * float64(p.Small) }
 
-// mappedCost returns the part that rises only with crowding.
-func (p Pages) mappedCost() float64 {
-	return mappedPrice * float64(p.Overhead.Mapped+p.Overhead.Files/2)
-}
-
 // unmappers returns how many cores could be at work on that, on average over the teardown.
 func (p Pages) unmappers() float64 {
-	if p.Overhead.Mapped == 0 {
+	if p.overhead.mapped == 0 {
 		return 0
 	}
-	return p.mappedCost() / p.Time()
+	return p.overhead.mapped / p.Time()
 }
 
 // freedIn returns what a victim gives back in its first seconds.
@@ -155,12 +130,11 @@ type Batch struct {
 // With returns the batch with one more victim.
 func (b Batch) With(p Pages) Batch {
 	cost, small := p.Cost(), p.smallCost()
-	long, step := cost-p.spread(), host.Step.Seconds()
-	busy := max(min(1, cost/step), min(float64(p.Overhead.Processes), p.processesCost()/step))
+	long, busy := cost-p.overhead.spread, max(min(1, cost/host.Step.Seconds()), p.overhead.busy)
 	return Batch{
 		Count: b.Count + 1, Busy: b.Busy + busy, Longest: max(b.Longest, long), Dearest: max(b.Dearest, cost),
 		alone: b.alone + cost, small: b.small + small, overlap: b.overlap + small*long,
-		mapped: b.mapped + p.mappedCost(), unmappers: b.unmappers + p.unmappers(),
+		mapped: b.mapped + p.overhead.mapped, unmappers: b.unmappers + p.unmappers(),
 	}
 }
 

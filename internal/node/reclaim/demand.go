@@ -54,7 +54,7 @@ func (v Victim) Cost() float64 { return PagesOf(v.Container).Cost() }
 func (v Victim) End() container.End {
 	end := v.For.Why()
 	if p := PagesOf(v.Container); p.MostlyOverhead() && end.Reason == container.ReclaimedMemory {
-		o := &p.Overhead
+		o := &v.Overhead
 		end.Detail = fmt.Sprintf("it was slow to free for its %d processes, %d threads, %v of mapped files and shared pages, and %v of open files and mappings; %s",
 			o.Processes, o.Threads, o.Mapped, o.Objects, end.Detail)
 		if v.For.alone { // Overhead comes too quickly for a pause, after which the planner would have said this.

@@ -15,7 +15,7 @@ func TestAForkedHeapIsPricedNearWhatItTakesOnTwoCores(t *testing.T) {
 		took    float64 // The most core-seconds of three kills of a Python pool.
 	}{{64, 108 * grant.MiB, 0.128}, {32, 412 * grant.MiB, 0.404}} {
 		p := Pages{Request: grant.GiB}.GrownBy(pool.heap + grant.Bytes(pool.workers)*2*grant.MiB)
-		p.Overhead = host.Overhead{Processes: pool.workers, Threads: pool.workers, Mapped: grant.Bytes(pool.workers) * pool.heap, Spread: float64(pool.workers)}
+		p.overhead = overheadOf(&host.Overhead{Processes: pool.workers, Threads: pool.workers, Mapped: grant.Bytes(pool.workers) * pool.heap, Spread: float64(pool.workers)})
 		if cost := asleep.CostOf(Batch{}.With(p)); cost < pool.took || cost > 2*pool.took {
 			t.Errorf("%+v is priced at %.2f", pool, cost)
 		}

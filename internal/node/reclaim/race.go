@@ -15,15 +15,17 @@ const longestEmptying = host.LongestHold - 3*host.Step
 // at once. The zero value is ready, and a Race keeps its buffers between calls.
 type Race struct {
 	runners    []runner // Quickest first.
+	order      []entry
 	candidates []*runner
 	emptying   float64 // The seconds until all would be gone, with none spared.
 }
 
 // runner is a container in a race.
 type runner struct {
-	Pages
+	*Pages
 	place      int     // Among the pages that Plan was given.
 	cost, time float64 // Of the Pages.
+	part       field   // What it adds to the victims.
 	spared     bool    // It runs on in memory that no service has requested.
 	trying     bool    // It is spared only if that turns out to help.
 	worth      float64 // What sparing it should gain, for each byte that is given up.
@@ -116,12 +118,27 @@ func (r *Race) plan(pages []Pages, c course, enough float64) Outcome {
 	return best
 }
 
+// entry is the least that orders a runner. A sort copies what it compares.
+type entry struct {
+	place int
+	time  float64
+}
+
+// enter lines up the pages, which must stay as they are while the runners are used.
 func (r *Race) enter(pages []Pages) {
-	r.runners = r.runners[:0]
-	for i, p := range pages {
-		r.runners = append(r.runners, runner{Pages: p, place: i, cost: p.Cost(), time: p.Time()})
+	r.order = r.order[:0]
+	for i := range pages {
+		r.order = append(r.order, entry{i, pages[i].Time()})
 	}
-	slices.SortFunc(r.runners, func(a, b runner) int { return cmp.Compare(a.time, b.time) })
+	slices.SortFunc(r.order, func(a, b entry) int { return cmp.Compare(a.time, b.time) })
+	r.runners = slices.Grow(r.runners[:0], len(pages))[:len(pages)]
+	for i, e := range r.order {
+		k, p := &r.runners[i], &pages[e.place]
+		k.Pages, k.place, k.cost, k.time, k.spared, k.trying = p, e.place, p.Cost(), e.time, false, false
+		f, small := &k.part, p.smallCost()
+		f.count, f.contending, f.rate = k.cost/k.time, small/k.time, float64(p.Memory)/k.time
+		f.cost, f.smallCost, f.mapped, f.unmappers = k.cost, small, p.overhead.mapped, p.unmappers()
+	}
 }
 
 // rank orders the containers that could be spared. Sparing one saves the part of its teardown that would outlast a stall, and
@@ -157,16 +174,18 @@ type field struct {
 	rate              float64 // In bytes a second, if each had a core and none contended.
 }
 
-func (f *field) add(k *runner, sign float64) {
-	small := k.smallCost()
-	f.count, f.contending, f.rate = f.count+sign*k.cost/k.time, f.contending+sign*small/k.time, f.rate+sign*float64(k.Memory)/k.time
-	f.cost, f.smallCost = f.cost+sign*k.cost, f.smallCost+sign*small
-	f.mapped, f.unmappers = f.mapped+sign*k.mappedCost(), f.unmappers+sign*k.unmappers()
+func (f *field) add(k *field, sign float64) {
+	f.count, f.contending, f.rate = f.count+sign*k.count, f.contending+sign*k.contending, f.rate+sign*k.rate
+	f.cost, f.smallCost = f.cost+sign*k.cost, f.smallCost+sign*k.smallCost
+	f.mapped, f.unmappers = f.mapped+sign*k.mapped, f.unmappers+sign*k.unmappers
 }
 
 // slowdown returns how many times longer each victim takes than it would alone.
 func (f *field) slowdown(cores float64) float64 {
-	unmapping := f.mapped / f.cost * (crowding(min(f.unmappers, cores)) - 1)
+	var unmapping float64
+	if f.mapped > 0 {
+		unmapping = f.mapped / f.cost * (crowding(min(f.unmappers, cores)) - 1)
+	}
 	return max(1, f.count/cores) * (1 + f.smallCost/f.cost*(contention(f.contending, cores)-1) + unmapping)
 }
 
@@ -180,7 +199,7 @@ func (r *Race) play(c course) Outcome {
 			t.held += float64(k.Memory)
 		case k.cost > 0:
 			t.held += float64(k.Memory)
-			victims.add(k, 1)
+			victims.add(&k.part, 1)
 		}
 	}
 	t.pass(KillLatency.Seconds(), 0, 0)
@@ -191,7 +210,7 @@ func (r *Race) play(c course) Outcome {
 				slowdown := victims.slowdown(c.Cores)
 				t.pass((k.time-done)*slowdown, victims.rate/slowdown, min(victims.count, c.Cores))
 			}
-			victims.add(k, -1)
+			victims.add(&k.part, -1)
 			done = k.time
 		}
 	}

@@ -67,9 +67,23 @@ The first would trade a fault that needs another program's `fallocate`, and a co
 A fourth attempt ran the last row, on an ext4 of 1 GiB under Linux 7.3. A watcher in Python read the disk's room at each `FAN_MODIFY`, while another process took the room with `fallocate` and
 gave it back at once. It saw the disk low in 2 of 200 trials where the call fitted, and in none of 200 where the call failed. So a look at each event does not close the gap either.
 
-None of these is in the product. In the open case of a full disk, the command was itself told `ENOSPC`, and chose to exit 0.
+A fifth attempt looked again for a record that outlasts the fault, on three file systems of 2 GiB under Linux 7.3. A file took all but 1 MiB with `fallocate`, and was truncated.
 
-**Now an assumption.** `sublet doctor` warns unless the file system holds nothing but `state-dir`. Batch is refused `fallocate`, so such a disk can't go from roomy to full between two stamps.
+| Record | Afterwards |
+| --- | --- |
+| **XFS: `extent_alloc` in `/sys/fs/xfs/DEV/stats/stats`** | 495,844 blocks taken, and as many freed: all 1,937 MiB of the room. The counts only rise |
+| Ext4: the free blocks in `mb_groups` | 30,565 of 498,132, since freed blocks wait for the journal. One `fsync` by any program put it back to 498,132 |
+| Ext4: `reqs` in `mb_stats`, which must be switched on | 230 requests, and no count of blocks. One may be of 128 MiB, and writing back 500 files of 8 KiB made 502 in 17 ms. So that would pass for 63 GiB, and end all batch |
+| Btrfs: `allocation/data/bytes_reserved` | 1.9 GB, and 0 after one `fsync`. Its `statfs` showed 1,826 MiB free even while the file had them |
+| A BPF program at the return of `ext4_should_retry_alloc`, which runs only on `ENOSPC` | Not tried: the kernel at hand refused to load a tracing program. It would tie the agent to the names of a kernel's inner functions |
+
+**So the full disk is fixed on XFS.** Each stamp leaves the room and both counts in the run folder. The room can't have been lower than the last less what was taken since, nor than the present less what was freed.
+If both are short, that is a fault. One bound alone would take the write-back or the removal of one large file for a fault. The test is `TestAnXFSThatGoesFromRoomyToFullAndBackBetweenTwoHeartbeatsIsNoticed`.
+Writes that are removed before write-back move neither count, and are left to the margin as before.
+
+None of the others is in the product. In the open case of a full disk, the command was itself told `ENOSPC`, and chose to exit 0.
+
+**Meanwhile.** `sublet doctor` warns unless the file system holds nothing but `state-dir`. Batch is refused `fallocate`, so such a disk can't go from roomy to full between two stamps.
 
 **Cost.** A few system calls ten times a second while there are containers, and one more small process. A full disk ends all of a node's containers, also those that wrote nothing, and so does a pause of the whole machine for 20 s.
 

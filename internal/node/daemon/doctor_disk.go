@@ -23,7 +23,7 @@ func (d *doctor) checkScratchDisk() {
 		err = checkOwnDisk(state)
 	}
 	d.note("own disk", "only Sublet writes to the file system of "+dir, err, Warning,
-		"mount a file system of its own on --state-dir; a program that takes all of a shared one for under 0.1 s can cut a task's file unseen")
+		"mount a file system of its own on --state-dir; except on XFS, a program that takes all of a shared one for under 0.1 s can cut a task's file unseen")
 	err = scratch.CheckQuotas(dir)
 	if err != nil {
 		err = fmt.Errorf("%s has no project quotas for Sublet, so a short disk may cost all containers if they have many files (%w)", dir, err)

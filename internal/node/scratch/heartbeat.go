@@ -46,7 +46,7 @@ func (d *Disk) heartbeat(clock func() mono.Time) error {
 	if fault == nil && last > 0 && time.Duration(now-last)*time.Second > HungAfter {
 		fault = ErrMissedHeartbeats
 	}
-	if room := d.checkRoom(); fault == nil || room != nil && !errors.Is(room, errLow) {
+	if room := cmp.Or(d.noteTurnover(), d.checkRoom()); fault == nil || room != nil && !errors.Is(room, errLow) {
 		fault = room
 	}
 	if fault != nil {
@@ -75,11 +75,16 @@ func lengthen(path string, size int64) error {
 
 // setMargin is for a disk watchdog too, which may be older than this agent. An agent gives up its batch at the reserve, so half of that costs nothing.
 func (d *Disk) setMargin(reserve grant.Bytes) error {
-	path := d.inRunDir(marginFile)
-	if err := os.WriteFile(path+".new", fmt.Append(nil, int64(reserve/2)), 0o600); err != nil {
+	return replaceFile(d.inRunDir(marginFile), fmt.Append(nil, int64(reserve/2)))
+}
+
+// replaceFile is for the run folder, which needs no sync. Any number of processes may call it at once.
+func replaceFile(path string, content []byte) error {
+	draft := fmt.Sprintf("%s.%d", path, os.Getpid())
+	if err := os.WriteFile(draft, content, 0o600); err != nil {
 		return err
 	}
-	return os.Rename(path+".new", path)
+	return os.Rename(draft, path)
 }
 
 // addHeartbeat returns the new count. It appends, since setting a length would hide a snapshot that had just been put back.
@@ -102,19 +107,33 @@ func addHeartbeat(path string) (int64, error) {
 
 // checkRoom leaves out what is kept for root, in which the agent's own writes go on succeeding.
 func (d *Disk) checkRoom() error {
-	text, _ := os.ReadFile(d.inRunDir(marginFile)) // Without one, the least will do.
-	margin, _ := strconv.ParseInt(string(text), 10, 64)
-	var s unix.Statfs_t
-	if err := unix.Statfs(d.dir, &s); err != nil {
-		return &os.PathError{Op: "statfs", Path: d.dir, Err: err}
-	}
-	switch free := grant.Bytes(s.Bavail) * grant.Bytes(s.Bsize); {
-	case s.Blocks > 0 && free < leastRoom, s.Files > 0 && s.Ffree < leastFiles:
+	switch s, err := statfs(d.dir); {
+	case err != nil:
+		return err
+	case s.Files > 0 && s.Ffree < leastFiles:
 		return errFull
-	case s.Blocks > 0 && free < grant.Bytes(margin):
+	case s.Blocks > 0:
+		return d.judgeRoom(grant.Bytes(s.Bavail) * grant.Bytes(s.Bsize))
+	}
+	return nil
+}
+
+func (d *Disk) judgeRoom(free grant.Bytes) error {
+	text, _ := os.ReadFile(d.inRunDir(marginFile)) // Without one, the least will do.
+	switch margin, _ := strconv.ParseInt(string(text), 10, 64); {
+	case free < leastRoom:
+		return errFull
+	case free < grant.Bytes(margin):
 		return errLow
 	}
 	return nil
+}
+
+func statfs(dir string) (s unix.Statfs_t, _ error) {
+	if err := unix.Statfs(dir, &s); err != nil {
+		return s, &os.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	return s, nil
 }
 
 func length(path string) int64 {

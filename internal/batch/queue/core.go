@@ -78,6 +78,7 @@ type Core struct {
 	groups
 	restores
 	hindsight
+	early
 
 	unsaved  Changes
 	usage    map[UsageKey]*pb.Usage // Unsaved too.
@@ -158,7 +159,10 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 			c.strays[id] = r
 		}
 		return
-	case t.hasCounted(r.ID): // It ended after the ledger's backup.
+	case t.hasCounted(r.ID): // It was early, or it ended after the ledger's backup.
+		if t.phase.queued() && (t.job.waits() || r.Stopping) {
+			c.awaitGivenUp(t, r)
+		}
 		return
 	case t.phase == collecting:
 		c.strays[t.id] = r
@@ -172,6 +176,7 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 		c.note(t)
 	}
 	c.setPhase(t, running)
+	c.watchIfWaiting(t.job)
 	if t.job.group != nil {
 		c.adoptMember(now, t, r)
 	}
@@ -189,7 +194,7 @@ func (c *Core) Lost(mono.Time) { c.leaveSession() }
 func (c *Core) leaveSession() {
 	c.read = c.Mark().Read
 	c.word, c.session, c.stops, c.later = "", nil, nil, nil
-	c.finder, c.hindsight = session.Finder{}, hindsight{}
+	c.finder, c.hindsight, c.early = session.Finder{}, hindsight{}, early{}
 	clear(c.strays)
 	c.dropPicks()
 	c.leaveGroups()
@@ -251,6 +256,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 	if c.behind() {
 		return
 	}
+	c.giveUpEarly()
 	c.endBackoffs(now)
 	c.closeLagging(now)
 	c.sweepGroups(now)

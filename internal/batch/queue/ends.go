@@ -55,7 +55,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 		c.placer.Ended(now, t.nodeIndex, t.shape, now.Sub(t.startedAt), r.End.Reason)
 	}
 	c.learnPages(now, t, &r.End)
-	if c.endedByGroup(now, t, r) || r.End.Reason.Disrupted() || t.learnOutgrowth(r.End) {
+	if c.endedByGroup(now, t, r) || r.End.Reason.Disrupted() || t.learnOutgrowth(r.End) || c.isEarly(t.job) && outcome(r.End) != Cancelled {
 		t.Kills++
 		c.counts.Kills++
 		if present {

@@ -22,10 +22,8 @@ func (c *Core) adoptStray(now mono.Time, t *task) bool {
 	switch {
 	case stray == nil:
 		return false
-	case t.tries != nil && t.hasCounted(stray.ID): // It was given up, so the task only waits for its end.
-		c.stopStray(t.id)
-		t.Container, t.Node = stray.ID, stray.Node
-		c.setPhase(t, running)
+	case t.tries != nil && t.hasCounted(stray.ID):
+		c.awaitGivenUp(t, stray)
 	default:
 		c.adopt(now, stray)
 	}

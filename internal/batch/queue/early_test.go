@@ -1,0 +1,77 @@
+package queue
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
+)
+
+// runInTurn fails unless each step runs alone and in order, and succeeds.
+func (w *storedWorld) runInTurn(steps ...TaskID) {
+	w.t.Helper()
+	for i, step := range steps {
+		w.settle()
+		if running := w.running(); len(running) != 1 || w.task(step).Container != running[0] {
+			w.t.Fatalf("in the turn of step %d, %v run", step, running)
+		}
+		if slices.ContainsFunc(steps[i:], func(id TaskID) bool { return w.task(id).State.Final() }) {
+			w.t.Fatalf("a step has ended before step %d", step)
+		}
+		w.exit(0, step)
+	}
+	if w.settle(); slices.ContainsFunc(steps, func(id TaskID) bool { return w.task(id).State != Succeeded }) {
+		w.t.Errorf("not all of %v have succeeded", steps)
+	}
+}
+
+func TestAStepThatALostRetryStartedRunsAgainAfterTheNextRetry(t *testing.T) {
+	for ticks := range 8 { // Before a new leader takes over.
+		for reached := 1; reached <= 2; reached++ {
+			t.Run(fmt.Sprint(ticks, reached), func(t *testing.T) {
+				w := newStoredWorld(t, 3)
+				steps := []TaskID{w.array(1, nil)}
+				for i := range 2 {
+					steps = append(steps, w.array(1, after(steps[i])))
+				}
+				w.settle()
+				w.exit(1, steps[0])
+				restore := w.backUpQueue()
+				must(0, w.retry(steps[0]))
+				for _, step := range steps[:reached] {
+					w.settle()
+					w.exit(0, step)
+				}
+				w.settle()
+				restore()
+				w.settle()
+				must(0, w.retry(steps[0]))
+				for range ticks {
+					w.run(session.Tick)
+				}
+				if ticks > 0 {
+					w.crash()
+				}
+				w.runInTurn(steps...)
+			})
+		}
+	}
+}
+
+func TestStepsRunAgainAfterOneWhoseSuccessARestoreHasLost(t *testing.T) {
+	w := newStoredWorld(t, 3)
+	first := w.array(1, nil)
+	second := w.array(1, after(first))
+	third := w.array(1, after(second))
+	w.settle()
+	restore := w.backUpQueue()
+	w.exit(0, first)
+	w.settle()
+	w.exit(0, second)
+	w.settle()
+	w.ends[0] = container.Record{ID: "forgotten", State: container.Ended}
+	restore()
+	w.runInTurn(first, second, third)
+}

@@ -15,6 +15,9 @@ import (
 // mostDiscarded bounds what is read for a container that has closed its end, so that its destination goes on reading.
 const mostDiscarded = 64 << 20
 
+// mostUnheard is what a container may send to a destination that has gone, while it takes none of its reply. A send buffer would hold as much.
+const mostUnheard = 64 << 10
+
 // pass joins a connection of the node's to one with the container until both have ended, and reports whether the second could be made.
 //
 // A failure on either side resets the other, so that what was cut short never looks whole. That reset follows the bytes that came
@@ -67,8 +70,7 @@ func (p passage) up(open, downloading context.Context) {
 	if err != nil {
 		p.flow.all.breakOff(p.flow, sent)
 		<-p.flow.over
-		// A container that is held up in a write may never read the rest of its reply.
-		lookUntil(downloading, func(waited time.Duration) bool { return waited >= lastPackets || p.inner.gone() })
+		p.awaitReader(downloading)
 		p.reset()
 		return
 	}
@@ -79,6 +81,21 @@ func (p passage) up(open, downloading context.Context) {
 	p.inner.keepAsking()
 	lookUntil(downloading, func(time.Duration) bool { return p.inner.gone() })
 	_ = outer.Close()
+}
+
+// awaitReader follows an upload that has failed. It returns once the container has the rest of its reply, or only goes on writing:
+// that one may never read, and must learn that nothing arrives.
+func (p passage) awaitReader(downloading context.Context) {
+	defer context.AfterFunc(downloading, p.reset)()
+	p.inner.keepAsking()
+	for reads := true; reads; {
+		before := p.inner.progress(p.flow)
+		_, ended := io.CopyN(io.Discard, p.inner, mostUnheard)
+		lookUntil(downloading, func(waited time.Duration) bool {
+			reads = ended == nil && p.inner.progress(p.flow) != before
+			return reads || ended == nil && waited >= lastPackets || p.inner.gone()
+		})
+	}
 }
 
 // down returns once the container has all that it was sent, or can take no more.

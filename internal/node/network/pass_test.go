@@ -86,6 +86,12 @@ func newRig(t *testing.T, veth bool) *rig {
 
 // call returns the two ends of a new connection through the relay.
 func (r *rig) call() (task, server *net.TCPConn) {
+	server = r.begin()
+	return r.acceptOn(r.task), server
+}
+
+// begin leaves the task's end to be accepted.
+func (r *rig) begin() (server *net.TCPConn) {
 	outer := must((&route{to: addressOf(r.server.Addr())}).dialFrom(r.ctx, "tcp", 0)).(*net.TCPConn)
 	s := socket{own: netip.AddrPortFrom(ownV4, 7000), far: netip.AddrPortFrom(familyV4.router, addressOf(outer.LocalAddr()).Port())}
 	own := &seat{id: callID{socket: s}}
@@ -96,14 +102,15 @@ func (r *rig) call() (task, server *net.TCPConn) {
 		defer r.seats.leave(own)
 		r.pass(r.ctx, own, outer, func(ctx context.Context) (innerConn, error) { return r.dialContainer(ctx, s) })
 	})
-	accept := func(l *net.TCPListener) *net.TCPConn {
-		_ = l.SetDeadline(time.Now().Add(time.Minute))
-		conn := must(l.AcceptTCP())
-		_ = conn.SetDeadline(time.Now().Add(time.Minute))
-		r.t.Cleanup(func() { _ = conn.Close() })
-		return conn
-	}
-	return accept(r.task), accept(r.server)
+	return r.acceptOn(r.server)
+}
+
+func (r *rig) acceptOn(l *net.TCPListener) *net.TCPConn {
+	_ = l.SetDeadline(time.Now().Add(time.Minute))
+	conn := must(l.AcceptTCP())
+	_ = conn.SetDeadline(time.Now().Add(time.Minute))
+	r.t.Cleanup(func() { _ = conn.Close() })
+	return conn
 }
 
 func (r *rig) until(what string, holds func() bool) {
@@ -276,5 +283,42 @@ func TestTheGatewayKeepsAReplyUntilAHalfClosedTaskHasIt(t *testing.T) {
 		}
 		r.expect(task, acknowledged/2, nil)
 		r.until("the seat is free", func() bool { return r.seated() == 0 })
+	})
+}
+
+func TestBytesArriveThoughTheirSenderAbortsAsSoonAsItIsConnected(t *testing.T) {
+	onBothPaths(t, func(_ *testing.T, r *rig) {
+		const calls = 300
+		var serving sync.WaitGroup
+		defer serving.Wait()
+		defer r.task.Close()
+		serving.Go(func() {
+			for task, err := r.task.AcceptTCP(); err == nil; task, err = r.task.AcceptTCP() {
+				_, _ = task.Write(make([]byte, 100)) // The reader finds out.
+				for info := must(egress.Info(task)); info.Unacked > 0 && info.State != unix.BPF_TCP_CLOSE; {
+					info = must(egress.Info(task)) // A sleep would give the gateway time to see that it is connected.
+				}
+				abort(task)
+			}
+		})
+		for range calls {
+			server := r.begin()
+			r.expect(server, 100, unix.ECONNRESET)
+			_ = server.Close()
+		}
+	})
+}
+
+func TestAReplyArrivesWholeThoughItsSlowReaderWritesToAServerThatHasClosed(t *testing.T) {
+	onBothPaths(t, func(_ *testing.T, r *rig) {
+		task, server := r.call()
+		r.send(server, acknowledged)
+		abort(server)
+		r.until("a write has failed", func() bool {
+			must(task.Write([]byte("k")))
+			return must(r.flows.report.read()).state() == quiet
+		})
+		time.Sleep(2 * lastPackets)
+		r.expect(task, acknowledged, unix.ECONNRESET)
 	})
 }

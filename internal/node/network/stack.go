@@ -68,7 +68,7 @@ func (r *relay) dialByStack(ctx context.Context, s socket) (innerConn, error) {
 			failure = endpoint.LastError()
 		}
 	}
-	if failure != nil {
+	if _, reset := failure.(*tcpip.ErrConnectionReset); failure != nil && !reset { // What came before a reset can still be read.
 		endpoint.Close()
 		return nil, errors.New(failure.String())
 	}
@@ -127,6 +127,16 @@ func (c stackConn) delivered(ended bool) bool {
 	c.endpoint.SocketOptions().SetSendBufferSize(1, true)
 	return c.endpoint.Readiness(waiter.WritableEvents)&waiter.WritableEvents != 0
 }
+
+// progress goes by what is left to download, so it misses the taking of the last buffer.
+func (c stackConn) progress(f *flow) uint64 {
+	var left int
+	raw, _ := f.outer.SyscallConn() // These fail only once it is closed.
+	_ = raw.Control(func(fd uintptr) { left, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	return uint64(left)
+}
+
+func (c stackConn) Read(b []byte) (int, error) { return c.conn.Read(b) }
 
 func (c stackConn) receiveBuffer() int { return window }
 

@@ -5,6 +5,7 @@ package network
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -35,12 +36,15 @@ type callID struct {
 // innerConn is the gateway's connection to a container: a kernel socket in the hub, or an endpoint of gVisor's stack.
 type innerConn interface {
 	resizable
+	io.Reader // For what follows an upload that has failed.
 	// upload passes on all that the container sends, and returns how much that was.
 	upload(f *flow, to *egress.Writer) (int64, error)
 	// download passes on all that the container is sent, and its end.
 	download(f *flow) error
 	// delivered reports whether the container has acknowledged all of a download that has returned, with its end or without.
 	delivered(ended bool) bool
+	// progress changes as the container takes more of a download.
+	progress(f *flow) uint64
 	// wasReset reports whether the container has reset it. It may forget that once upload or download has failed of it.
 	wasReset() bool
 	// gone reports whether it is reset, or closed both ways. What it has received can still be read.

@@ -112,24 +112,33 @@ func (c vethCall) decline(reset bool) {
 // dial connects to the container behind a link, from the socket's far address.
 func (h *hubSide) dial(ctx context.Context, link int, s socket) (innerConn, error) {
 	// Package net makes its socket on any thread, so that is replaced by one of the hub's.
+	var kept *os.File // Its dial drops a socket that has been reset already, with all that it had acknowledged.
 	replace := func(fd int) error {
 		made := -1
 		if err := h.call(func() (err error) {
-			made, err = unix.Socket(familyOf(s.own.Addr()).number, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+			made, err = unix.Socket(familyOf(s.own.Addr()).number, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 			return err
 		}); err != nil {
 			return err
 		}
+		kept = os.NewFile(uintptr(made), "socket")
 		return errors.Join(
+			unix.SetNonblock(made, true),
 			unix.SetsockoptInt(made, unix.SOL_SOCKET, unix.SO_BINDTOIFINDEX, link),
 			unix.SetsockoptInt(made, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
 			unix.SetsockoptInt(made, unix.SOL_SOCKET, unix.SO_PRIORITY, silentPriority),
 			unix.SetsockoptLinger(made, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}), // So this process's death sends no FIN.
 			unix.SetsockoptString(made, unix.IPPROTO_TCP, unix.TCP_CONGESTION, vethCongestion),
-			unix.Dup3(made, fd, unix.O_CLOEXEC), unix.Close(made))
+			unix.Dup3(made, fd, unix.O_CLOEXEC))
 	}
 	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, raw syscall.RawConn) error { return control(raw, replace) }}
 	conn, err := dialer.DialTCP(ctx, "tcp", s.far, s.own)
+	defer kept.Close()
+	if errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE) {
+		var reset net.Conn
+		reset, err = net.FileConn(kept)
+		conn, _ = reset.(*net.TCPConn)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -173,6 +182,16 @@ func (c vethConn) delivered(bool) bool {
 	info, err := egress.Info(c.conn)
 	return err == nil && info.Unacked == 0 && info.Notsent_bytes == 0
 }
+
+func (c vethConn) progress(*flow) uint64 {
+	info, err := egress.Info(c.conn)
+	if err != nil {
+		return 0
+	}
+	return info.Bytes_acked
+}
+
+func (c vethConn) Read(b []byte) (int, error) { return c.conn.Read(b) }
 
 func (c vethConn) gone() bool {
 	info, err := egress.Info(c.conn)

@@ -12,7 +12,7 @@ Kubernetes 1.34.3, its API server library (0.35.3), containerd 2.4.3 and NRI 0.1
 | A pod dies at one moment | Each container is its own tree of processes, and a sidecar's exit code does not count in the phase | Past its lease a pod is signalled before it is frozen. A container that read from its sidecar could see the end of its input and exit with 0, and the pod would succeed | Each first process gets SIGSTOP before any is killed |
 | A service can preempt a lent pod for whatever it holds | There is no preemption for `resourceClaims` (KEP-5690 is to add it) | A lent pod could keep a device from a service | The field is refused |
 | The kubelet restarts a crashed agent at once | `doBackOff` waits 10 s at the second crash, and then doubles that | The keeper killed every lent pod | The container's first process restarts the agent |
-| Readiness keeps a rollout from taking a second broker | With `Parallel`, the controller looks only at higher ordinals, so it deletes the highest whatever the others' state | An upgrade that begins with a broker down loses the quorum for a while | The manual says to look first. A hook that refused would also refuse the upgrade that mends it |
+| Readiness keeps a rollout from taking a second broker | With `Parallel`, the controller looks only at higher ordinals, so it deletes the highest whatever the others' state | An upgrade that begins with a broker down loses the quorum for a while | [A policy refuses the deletion](../bugs/an-upgrade-took-a-second-broker.md) |
 
 ## What holds
 
@@ -35,5 +35,6 @@ The roles and both cgroup drivers are checked by running: the tests give each pa
 ## Left open
 
 - Two schedulers can bind a service and a lent pod to one Node at the same moment. If they then exceed its ephemeral storage or an extended resource, the kubelet rejects whichever it sees second, and that may be the service.
+  The services' scheduler sees only bound pods, so any reservation has the same race. A webhook on their bindings would make services depend on Sublet. With no request for disk, lent pods would be placed with no regard for it.
 - A pod whose own `resources` request less memory than one of its containers' limits is refused by the API server, in words about a limit that the webhook added.
 - A pod that the latch has stopped in part is ended only once its agent has heard from the API server.

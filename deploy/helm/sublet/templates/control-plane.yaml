@@ -43,6 +43,26 @@ spec:
 ---
 {{ include "sublet.budget" "sublet-broker" }}
 ---
+# A rollout heeds no budget, and takes its first pod whatever the others' state. It tries again after a refusal.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: sublet-brokers}
+spec:
+  matchConstraints:
+    namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: {{ quote .Release.Namespace }}}}
+    objectSelector: {matchLabels: {app.kubernetes.io/name: sublet-broker}}
+    resourceRules: [{apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [DELETE]}]
+  validations:
+    - expression: >-
+        request.userInfo.username != 'system:serviceaccount:kube-system:statefulset-controller' || oldObject.status.phase != 'Running' ||
+        oldObject.status.?containerStatuses.orValue([]).all(c, c.name != 'broker' || c.ready || !has(c.state.running))
+      message: this broker may be needed for a majority, so the rollout waits until `sublet ledger status` finds no problem
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: sublet-brokers}
+spec: {policyName: sublet-brokers, validationActions: [Deny]}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: sublet-broker}
@@ -68,8 +88,8 @@ spec:
             - {name: SUBLET_MEMBERS, value: {{ include "sublet.members" . | quote }}}
             {{- include "sublet.store" . | nindent 10 }}
           ports: [{name: broker, containerPort: 7400}, {name: ledger, containerPort: 7401}]
-          # None is ready unless every member is well, so a drain, or a rollout that has begun, never takes a second one.
-          readinessProbe: {exec: {command: [sublet, ledger, status, --timeout=10s]}, timeoutSeconds: 15}
+          # None is ready unless every member is well, so a drain or a rollout never takes a second one.
+          readinessProbe: {exec: {command: [sublet, ledger, status, --timeout=10s]}, timeoutSeconds: 15, failureThreshold: 1}
           resources: {{ toJson .Values.controlPlane.resources }}
           volumeMounts:
             - {name: certs, mountPath: /etc/sublet/certs}

@@ -67,3 +67,7 @@ No run has been made with those two changes.
 What the audit covers: a kill, a pause and a cut of the adapter, the agent, the kubelet and the API server, and a power cut. The plugin is killed and paused, and cut off only by containerd's death.
 `no-needless-kill` needed no case, and no surge came with the brokers cut off; the second run had both. Still weak: `restore-memory` leaves out the machine's own memory, so `amount-fits-memory` is the sharper check;
 `reclaims-needed` is not run; every pod has one container; and the agent is the package's, not the DaemonSet's.
+
+## The strict audit
+
+The seeds 4101, 4102 and 4103 were chosen before any of these runs. A seed picks the moment of each fault.

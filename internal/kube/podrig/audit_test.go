@@ -3,7 +3,9 @@
 package podrig
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +20,8 @@ import (
 	"sublet.example/sublet/internal/lab/audit/site"
 	"sublet.example/sublet/internal/lab/kit/netfault"
 )
+
+var seed = flag.Uint64("seed", 1, "in the audit: it picks the moment of each fault")
 
 // harm is a fault as the audit records it. One with no role is not recorded, and so excuses nothing.
 type harm struct {
@@ -105,7 +109,9 @@ func auditedRig(t *testing.T) *Rig {
 func TestAudit(t *testing.T) {
 	const withinHold, pastHold, pastExpiry, pastAnyLease = 12 * time.Second, 20 * time.Second, 35 * time.Second, 42 * time.Second
 	a := startAudit(auditedRig(t))
+	random := rand.New(rand.NewPCG(*seed, 0))
 	strike := func(h harm, lasts time.Duration, meanwhile ...func()) {
+		time.Sleep(time.Duration(random.Int64N(int64(3 * time.Second))))
 		a.strike(h, lasts, meanwhile...)
 		a.awaitLoad()
 	}
@@ -115,12 +121,11 @@ func TestAudit(t *testing.T) {
 
 	strike(harm{kind: "delay", begin: delay(3 * time.Second), mend: delay(0)}, longer)
 	strike(harm{kind: "delay", begin: delay(3 * time.Second), mend: delay(0)}, 0, a.outdateAsks)
+	strike(a.killed(record.Agent), brief)
 	strike(harm{kind: "no fault", begin: a.intrude, mend: func() {}}, longer, a.surge)
 	strike(a.killed(record.Plugin), longer, a.intrude)
 	strike(a.paused(record.Plugin), longer, a.intrude)
-	// After two surges a node keeps room for the next, so a new agent comes before any third.
-	a.strike(a.paused(record.Plugin), longer, a.surge)
-	strike(a.killed(record.Agent), brief)
+	strike(a.paused(record.Plugin), longer, a.surge)
 
 	strike(a.killed(record.Runtime), brief)
 	strike(a.killed(record.Kubelet), brief)
@@ -130,7 +135,6 @@ func TestAudit(t *testing.T) {
 	strike(a.killed(record.Agent), pastHold, a.intrude)
 	strike(a.paused(record.Agent), pastHold, a.surge)
 	strike(cutOff(record.Node, a.ToBrokers), pastExpiry)
-	strike(a.killed(record.Agent), brief)
 
 	strike(harm{record.Kill, record.APIServer, a.KillServer, a.StartServer}, longer, a.surge)
 	strike(pausedBy(record.APIServer, func(s syscall.Signal) { a.SignalServer(s) }), pastAnyLease)
@@ -139,11 +143,12 @@ func TestAudit(t *testing.T) {
 	a.expectServiceRestarts(0)
 	a.cutPower()
 	a.awaitLoad()
+	strike(a.killed(record.Agent), brief)
 
 	strike(pausedBy(record.Scheduler, func(s syscall.Signal) { a.Adapter.Signal(s) }), pastAnyLease)
 	strike(cutOff(record.Scheduler, &a.adapterToBrokers), pastAnyLease)
 	strike(harm{record.Kill, record.Scheduler, func() { a.Adapter.Kill() }, func() { a.startAdapter(a.taps) }}, longer, a.surge)
-	a.strike(cutOff(record.Node, a.ToBrokers), withinHold, a.surge)
+	strike(cutOff(record.Node, a.ToBrokers), withinHold, a.surge)
 	strike(a.killed(record.Agent), brief)
 
 	a.finish()

@@ -122,7 +122,7 @@ func (a *audit) keepLoaded(ctx context.Context) {
 		}
 		i++
 		task := record.Task{ID: short + strconv.Itoa(i), Runs: time.Duration(1+i%5) * time.Second, Code: i % 2 * 7}
-		policy := []string{"OnFailure", "Never"}[i%2] // Neither restarts after its own exit, unless containerd loses that.
+		policy := []string{"OnFailure", "Never"}[i%2] // Neither restarts after its own exit.
 		_, _ = a.create(ctx, "name: "+task.ID, "restartPolicy: "+policy+", "+a.podSpec(task, shortsMiB, idOfAdmission))
 	}
 }
@@ -139,7 +139,7 @@ func (a *audit) topUpHolders() {
 		case ended >= 2 && a.jobs[i] && a.count(name+"-", unfinished) == 0:
 			a.jobs[i] = false
 			a.expectNoFailure(name)
-			a.Kubectl("delete", "job/"+name, "--cascade=orphan", "--wait=false") // It may just have made a pod, which only Sublet is to end.
+			a.Kubectl("patch", "job/"+name, "-p", `{"spec": {"suspend": true}}`)
 		}
 		if a.jobs[i] {
 			active++

@@ -191,7 +191,6 @@ func stateOf(p *corev1.Pod) record.Pod {
 	state := record.Pod{
 		UID: string(p.UID), Name: p.Name, Node: p.Spec.NodeName, ID: p.Annotations[lentpod.ContainerAnnotation], Phase: string(p.Status.Phase),
 		Deleted: p.DeletionTimestamp != nil, Spins: strings.HasPrefix(p.Name, spinner), Intruder: strings.HasPrefix(p.Name, intruder),
-		OnFailure: p.Spec.RestartPolicy == corev1.RestartPolicyOnFailure,
 	}
 	for _, condition := range p.Status.Conditions {
 		if condition.Type == corev1.DisruptionTarget && condition.Status == corev1.ConditionTrue {

@@ -17,7 +17,7 @@ func startedOnce(f *facts, r *Result) {
 		}
 		r.count(slices.ContainsFunc(s.asks, func(ask timed[record.Ask]) bool { return ask.is.Node != s.node }))
 		for i, life := range s.lives {
-			if life.is.Started && (i > 0 && !f.rerunsLostExit(s, life) || life.is.Rival) {
+			if life.is.Started && (i > 0 || life.is.Rival) {
 				r.violate(life.at, "%s started on %s, again or under a second spec", s.id, life.is.Node)
 			}
 		}
@@ -137,7 +137,7 @@ func trueReasons(f *facts, r *Result) {
 			wrong = wrong || len(s.asks) == 0 || s.asks[0].is.Deadline == 0 || e.at+f.skew < s.asked+s.asks[0].is.Deadline
 		case "REASON_NODE_FAULT": // A node with no disk stops lending, and ends what began on the disk that it had.
 			wrong = wrong || !f.struck(e.Node, max(min(s.asked, s.firstAlive, s.since()), s.since()-restoreBound), e.at, record.Wipe, record.Rollback) &&
-				!f.closed(e.Node, s.since(), e.at, record.FullDisk) && !f.couldNotStart(s)
+				!f.closed(e.Node, s.since(), e.at, record.FullDisk) && !f.couldNotStart(s) && !f.exitedUnseen(s)
 		case "REASON_DRAINED":
 			wrong = wrong || !f.closed(e.Node, s.since(), e.at, slices.Concat(record.Caps, []record.Way{record.Drain, record.StopAll, record.StopPool, record.SwitchOff})...)
 		default: // Nothing in a run gives cause for any other.

@@ -70,17 +70,13 @@ func (f *facts) couldNotStart(s *story) bool {
 	})
 }
 
-// rerunsLostExit reports whether a start is the restart, under a policy of OnFailure, of a container that exited while the runtime was
-// dead. containerd gives any such container the code 255. The pod's admission must still have been live.
-func (f *facts) rerunsLostExit(s *story, start timed[record.Life]) bool {
-	i := slices.Index(s.lives, start)
-	if !s.isPod() || i < 1 || s.lives[i-1].is.Exit == nil || start.at > s.ended {
-		return false
-	}
-	p, exited := f.pods[s.asks[0].is.Pod], s.lives[i-1].at
-	return p != nil && p.last().OnFailure && slices.ContainsFunc(f.faults, func(x fault) bool {
-		const reapedWithin, loadedWithin = time.Second, 5 * time.Second // An emulated containerd, before its death and after its start.
-		return x.Role == record.Runtime && x.Harm == record.Kill && x.overlaps(exited-loadedWithin, exited+reapedWithin)
+// exitedUnseen reports whether a pod's own record has an exit while the runtime was dead, which then has no code for it.
+func (f *facts) exitedUnseen(s *story) bool {
+	const reapedWithin, loadedWithin = time.Second, 5 * time.Second // An emulated containerd, before its death and after its start.
+	return s.isPod() && slices.ContainsFunc(s.lives, func(life timed[record.Life]) bool {
+		return life.is.Exit != nil && life.at < s.ends[0].at && slices.ContainsFunc(f.faults, func(x fault) bool {
+			return x.Role == record.Runtime && x.Harm == record.Kill && x.overlaps(life.at-loadedWithin, life.at+reapedWithin)
+		})
 	})
 }
 

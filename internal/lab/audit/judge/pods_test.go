@@ -3,6 +3,9 @@
 package judge_test
 
 import (
+	"slices"
+	"testing"
+
 	"sublet.example/sublet/internal/lab/audit/record"
 )
 
@@ -63,46 +66,51 @@ func ofExit(inLedger, shown int) func(*tale, bool) {
 	}
 }
 
-// ofRerun makes a tale of a pod whose container exits at 13 s while containerd is dead, and is restarted. If it is to be bad, that is changed.
-func ofRerun(spoil func(p *record.Pod, last *record.Life, x *record.Fault)) func(*tale, bool) {
+// ofLostExit makes a tale of a pod that exits at 20 s while containerd is dead, and ends as its node's fault. If it is to be bad, that is changed.
+func ofLostExit(spoil func(t *tale, last *record.Life, x *record.Fault)) func(*tale, bool) {
 	return func(t *tale, bad bool) {
 		p := killedPod()
-		p.shown.OnFailure = true
-		last := record.Life{ID: "a", Node: "n", Exit: new(0)}
-		x := record.Fault{From: at(12.5), Harm: record.Kill, Role: record.Runtime, Targets: []string{"runtime"}}
-		if bad {
-			spoil(&p.shown, &last, &x)
-		}
+		p.reason, p.event = "REASON_NODE_FAULT", "NodeFault"
 		p.tell(t)
-		t.add(13.01, record.Event{Life: &last})
-		t.add(13.02, record.Event{Life: &record.Life{ID: "a", Node: "n", Started: true}})
-		t.add(18, record.Event{Fault: &x})
+		last := record.Life{ID: "a", Node: "n", Exit: new(0)}
+		x := record.Fault{From: at(19), Harm: record.Kill, Role: record.Runtime, Targets: []string{"runtime"}}
+		if bad {
+			spoil(t, &last, &x)
+		}
+		t.add(20.1, record.Event{Life: &last})
+		t.add(20.5, record.Event{Fault: &x})
+	}
+}
+
+func ofRerunAt(s float64) func(*tale, bool) {
+	return ofLostExit(func(t *tale, _ *record.Life, _ *record.Fault) {
+		t.add(s, record.Event{Life: &record.Life{ID: "a", Node: "n", Started: true}})
+	})
+}
+
+func TestARerunAfterThePodsEndBreaksTwoChecks(t *testing.T) {
+	got := broken(judgedAs(record.Pods, func(t *tale) { ofRerunAt(21.5)(t, true) }))
+	if slices.Sort(got); !slices.Equal(got, []string{"ended-means-gone", "started-once"}) {
+		t.Errorf("it broke %v", got)
 	}
 }
 
 func besidePod(more func(*tale)) func(*tale, bool) { return ofPod(func(p *podTale) { p.more = more }) }
 
 var podTales = map[string]func(*tale, bool){
-	"true-reasons/a pod's false code":               ofExit(0, 7),
-	"true-reasons/a pod's kill as an exit":          ofPod(func(p *podTale) { p.reason, p.code, p.event = "REASON_EXITED", -1, "Exited" }),
-	"true-pod-ends/a false code":                    ofExit(-1, 0),
-	"true-pod-ends/no disruption":                   ofPod(func(p *podTale) { p.shown.Disrupted = "" }),
-	"true-pod-ends/no deletion":                     ofPod(func(p *podTale) { p.shown.Deleted = false }),
-	"true-pod-ends/a kill as a success":             ofPod(func(p *podTale) { p.shown.Phase = "Succeeded" }),
-	"true-pod-ends/too early":                       ofPod(func(p *podTale) { p.shownAt = 19 }),
-	"no-pod-lost/no end shows":                      ofPod(func(p *podTale) { p.shown.Phase, p.shown.Exit = "Running", nil }),
-	"no-pod-lost/no event":                          ofPod(func(p *podTale) { p.event = "Killing" }),
-	"started-once/a rerun against its policy":       ofRerun(func(p *record.Pod, _ *record.Life, _ *record.Fault) { p.OnFailure = false }),
-	"started-once/a rerun after a kill":             ofRerun(func(_ *record.Pod, last *record.Life, _ *record.Fault) { last.Exit = nil }),
-	"started-once/a rerun of an exit that was seen": ofRerun(func(_ *record.Pod, _ *record.Life, x *record.Fault) { x.From = at(15) }),
-	"started-once/a rerun after another fault":      ofRerun(func(_ *record.Pod, _ *record.Life, x *record.Fault) { x.Role = record.Kubelet }),
-	"started-once/a rerun long after the runtime's return": func(t *tale, bad bool) {
-		ofRerun(nil)(t, false)
-		if last := &t.events[len(t.events)-1]; bad {
-			last.Fault.From, last.At = at(2), at(7)
-		}
-	},
-	"admitted-before-bound": ofPod(func(p *podTale) { p.boundAt = 10.2 }),
+	"true-reasons/a pod's false code":              ofExit(0, 7),
+	"true-reasons/a pod's kill as an exit":         ofPod(func(p *podTale) { p.reason, p.code, p.event = "REASON_EXITED", -1, "Exited" }),
+	"true-pod-ends/a false code":                   ofExit(-1, 0),
+	"true-pod-ends/no disruption":                  ofPod(func(p *podTale) { p.shown.Disrupted = "" }),
+	"true-pod-ends/no deletion":                    ofPod(func(p *podTale) { p.shown.Deleted = false }),
+	"true-pod-ends/a kill as a success":            ofPod(func(p *podTale) { p.shown.Phase = "Succeeded" }),
+	"true-pod-ends/too early":                      ofPod(func(p *podTale) { p.shownAt = 19 }),
+	"no-pod-lost/no end shows":                     ofPod(func(p *podTale) { p.shown.Phase, p.shown.Exit = "Running", nil }),
+	"no-pod-lost/no event":                         ofPod(func(p *podTale) { p.event = "Killing" }),
+	"started-once/a rerun after a lost exit":       ofRerunAt(20.7),
+	"true-reasons/a lost exit that never was":      ofLostExit(func(_ *tale, last *record.Life, _ *record.Fault) { last.Exit = nil }),
+	"true-reasons/a lost exit with the runtime up": ofLostExit(func(_ *tale, _ *record.Life, x *record.Fault) { x.Role = record.Kubelet }),
+	"admitted-before-bound":                        ofPod(func(p *podTale) { p.boundAt = 10.2 }),
 	"pod-admitted-once": besidePod(func(t *tale) {
 		t.admitPod(30, "b")
 		t.end(31, "b", record.StateEnded, "REASON_RECLAIMED_MEMORY", "4", "5")

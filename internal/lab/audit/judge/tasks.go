@@ -120,7 +120,7 @@ func oneContainerATask(f *facts, r *Result) {
 	for _, t := range f.tasks.byKey {
 		r.count(len(t.containers) > 1)
 		for _, s := range t.containers {
-			if slices.ContainsFunc(s.lives[1:], func(l timed[record.Life]) bool { return l.is.Started && !f.rerunsLostExit(s, l) }) {
+			if slices.ContainsFunc(s.lives[1:], func(l timed[record.Life]) bool { return l.is.Started }) {
 				r.violate(s.admitted, "%s of task %s started twice", s.id, t.key)
 			}
 			for _, earlier := range t.containers {

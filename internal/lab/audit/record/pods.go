@@ -22,7 +22,6 @@ func (r Role) OfKubernetes() bool {
 type Pod struct {
 	UID, Name string
 	Spins     bool   `json:",omitempty"`
-	OnFailure bool   `json:",omitempty"` // Its restart policy.
 	Intruder  bool   `json:",omitempty"` // The audit binds it, behind the adapter's back. Its name stands for an id.
 	Node, ID  string `json:",omitempty"` // Once it is bound.
 	Phase     string

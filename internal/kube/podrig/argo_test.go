@@ -27,7 +27,9 @@ func TestArgo(t *testing.T) {
 	r.Kubectl("apply", "--server-side", "-k", filepath.Join(argo, "crds"))
 	r.Kubectl("create", "configmap", "workflow-controller-configmap", "--from-literal=metricsConfig=enabled: false\n")
 	r.Kubectl("create", "rolebinding", "steps", "--clusterrole=cluster-admin", "--serviceaccount=default:default")
-	controller := kubetest.Start(t, "env", "LEADER_ELECTION_DISABLE=true", filepath.Join(argo, "bin/workflow-controller"), "--kubeconfig", r.Kubeconfig, "--executor-image", executor)
+	// With the finalizer, Argo always sees a killed pod's last status. Without it, that is chance.
+	controller := kubetest.Start(t, "env", "LEADER_ELECTION_DISABLE=true", "ARGO_POD_STATUS_CAPTURE_FINALIZER=true",
+		filepath.Join(argo, "bin/workflow-controller"), "--kubeconfig", r.Kubeconfig, "--executor-image", executor)
 	r.Apply(strings.NewReplacer("docker.io/library/busybox:1.36", BusyBox, "memory: 128Mi", "memory: 1Gi",
 		"sleep 60;", "dd if=/dev/zero bs=900M count=1 iflag=fullblock | (head -c1; sleep 60; true);").Replace(kubetest.Example(t, "argo.md", "A workflow")))
 

@@ -15,8 +15,12 @@ import (
 
 const escapes = "it could leave batch's limits"
 
-// escaping are the capabilities with which a process can change its cgroup, its priority or its OOM score, or the kernel itself.
-var escaping = []string{"ALL", "SYS_ADMIN", "SYS_MODULE", "SYS_NICE", "SYS_RAWIO", "SYS_RESOURCE"}
+// confined are the capabilities that reach no further than the pod's own namespaces and cgroup: those of the baseline Pod Security
+// Standard, and four that meshes, debuggers and databases add.
+var confined = []string{
+	"AUDIT_WRITE", "CHOWN", "DAC_OVERRIDE", "FOWNER", "FSETID", "KILL", "MKNOD", "NET_BIND_SERVICE", "SETFCAP", "SETGID", "SETPCAP", "SETUID", "SYS_CHROOT",
+	"IPC_LOCK", "NET_ADMIN", "NET_RAW", "SYS_PTRACE",
+}
 
 // refusals gathers the fields that can't be honoured.
 type refusals []string
@@ -90,7 +94,7 @@ func (r *refusals) addContainer(path string, c *corev1.Container) {
 	if security.Capabilities != nil {
 		for i, name := range security.Capabilities.Add { // A runtime takes them in either case, and CRI-O with the prefix too.
 			plain := strings.TrimPrefix(strings.ToUpper(string(name)), "CAP_")
-			r.add(slices.Contains(escaping, plain), fmt.Sprintf("%s.securityContext.capabilities.add[%d]", path, i), escapes)
+			r.add(!slices.Contains(confined, plain), fmt.Sprintf("%s.securityContext.capabilities.add[%d]", path, i), escapes)
 		}
 	}
 }

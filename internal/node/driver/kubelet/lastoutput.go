@@ -13,11 +13,24 @@ import (
 	"slices"
 	"sync"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/proc"
+	"sublet.example/sublet/internal/node/rundir"
 )
 
 // lastOutput is how much is read from the end of each of a killed pod's logs.
 const lastOutput = 256 << 10
+
+// OutputElsewhere returns an error that says where to look, if an id is that of a pod which has not been killed.
+func (l Layout) OutputElsewhere(id container.ID) error {
+	if rundir.CheckID(id) != nil || !l.folder(id).Has(recordFile) {
+		return nil
+	}
+	if m, ended := l.folder(id).Mark(rundir.Ended); ended && m.End.Reason != container.Exited {
+		return nil
+	}
+	return fmt.Errorf("%s is a lent pod, whose output Sublet keeps only after a kill: use kubectl logs", id)
+}
 
 // heldLogs keeps a pod's logs open, so that they can be read after the kubelet has removed them. It is safe for concurrent use.
 type heldLogs struct {

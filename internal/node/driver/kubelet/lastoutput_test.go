@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"sublet.example/sublet/container"
+
 	"sublet.example/sublet/internal/node/proc"
 )
 
@@ -30,5 +32,19 @@ func TestTheTailOfALongLogOutlastsItsPodAndHasWholeLines(t *testing.T) {
 	tail := string(logs.take())
 	if rest := strings.ReplaceAll(tail, "a b  c\n", ""); rest != "==> main/0.log <==\n[earlier output is left out]\n\ncut short\n" || len(tail) < lastOutput/8 {
 		t.Errorf("of %d bytes, all but the repeated line is %q", len(tail), rest)
+	}
+}
+
+func TestAReaderOfARunningPodsOutputIsSentToKubectl(t *testing.T) {
+	i := onePod{}.admit(t)
+	if err := i.d.cfg.OutputElsewhere(i.ID); err == nil || !strings.Contains(err.Error(), "kubectl logs") {
+		t.Errorf("it got %v", err)
+	}
+	i.Kill(container.End{Reason: container.Drained})
+	i.Result()
+	for _, id := range []container.ID{i.ID, "no-pod"} {
+		if err := i.d.cfg.OutputElsewhere(id); err != nil {
+			t.Error(err)
+		}
 	}
 }

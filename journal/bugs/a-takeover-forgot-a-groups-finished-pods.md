@@ -6,6 +6,9 @@
 
 **Fix.** Each renewal of the Lease carries them, and a successor reads them back.
 
-**Cost and limits.** The Lease grows by up to 32 KiB, which holds about 2,000 pods. A pod that both finishes and is deleted between an adapter's last renewal and its successor's start is still not counted.
+**Cost and limits.** The Lease grows by up to 32 KiB, which holds about 2,000 pods.
 
-**Tests.** `TestLentPodsOfAnyControllerDoNotWaitForPeersThatWentBeforeATakeover` and `TestTheStoredSampleOfFinishedPeersStillCounts`.
+**Again, between two adapters.** A pod that both finished and was deleted after the last renewal was still not counted, nor was a peer's Job that had been deleted. Now each admitted pod is stored as failed, or its Job as known,
+and is bound only after that renewal. A successor drops the mark of each pod that it finds. Such a group starts up to 2 s later, unless it is one Job. A pod that went unseen counts only after 10 quiet minutes, as any failure does.
+
+**Tests.** `TestLentPodsOfAnyControllerDoNotWaitForPeersThatWentBeforeATakeover`, `TestAGroupDoesNotWaitForAPeerThatWentAfterTheLastRenewal`, `TestAPeerIsStoredBeforeItIsBound` and `TestTheStoredSampleOfFinishedPeersStillCounts`.

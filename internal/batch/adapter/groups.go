@@ -32,6 +32,7 @@ type group struct {
 	state    groupState
 	since    mono.Time // When it last advanced.
 	wholeAt  mono.Time // Since when enough members have been admitted. Zero if too few are.
+	fittedAt mono.Time // When it was last seen to fit an empty pool.
 	dirty    bool
 	hint     hint
 	until    mono.Time // The end of a rest.
@@ -128,6 +129,7 @@ func (c *core) tendGroups(now mono.Time) {
 	for _, g := range dirty {
 		g.dirty = false
 		c.tendGroup(now, g)
+		c.wakeFollowers(g)
 		if g.state != gathering {
 			c.groups.turn.Release(g)
 		}
@@ -181,10 +183,11 @@ func (c *core) tendGroup(now mono.Time, g *group) {
 		c.rest(now, g, 0)
 	case g.state == resting && n.eligible >= quorum && g.until <= now:
 		if g.until = now.Add(remarkAfter); c.couldFit(g, quorum) {
+			g.fittedAt = now
 			c.advance(now, g, gathering)
 		}
 	case g.state == gathering && n.placed > 0:
-		c.hoard(now, g, n.placed)
+		c.hoard(now, g, n.placed, quorum)
 	}
 }
 
@@ -221,7 +224,8 @@ func (c *core) rest(now mono.Time, g *group, pause time.Duration) {
 }
 
 // hoard decides whether a group that has a part of its room may keep that.
-func (c *core) hoard(now mono.Time, g *group, placed int) {
+func (c *core) hoard(now mono.Time, g *group, placed, quorum int) {
+	const dip = 30 * time.Second // A pool that is too small for longer has shrunk.
 	turn := &c.groups.turn
 	if other := turn.Holder(); other != nil && other.priority < g.priority {
 		turn.Release(other)
@@ -234,6 +238,11 @@ func (c *core) hoard(now mono.Time, g *group, placed int) {
 		c.rest(now, g, remarkAfter)
 	case turn.Stalled(now) >= gang.Patience:
 		c.rest(now, g, gang.Rest)
+	case now.Sub(g.fittedAt) < remarkAfter:
+	case c.couldFit(g, quorum):
+		g.fittedAt = now
+	case now.Sub(g.fittedAt) >= dip:
+		c.rest(now, g, remarkAfter)
 	}
 }
 

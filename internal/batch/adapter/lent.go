@@ -34,6 +34,7 @@ type lentFacts struct {
 	held          bool // By another's, such as Kueue's.
 	unschedulable bool // No node passed Kubernetes' own filters.
 	exited        bool // See [kubeapi.Exited].
+	showsOutput   bool // See [lentpod.LastOutputAnnotation].
 	wishes        wishes
 }
 
@@ -49,6 +50,9 @@ type lentPod struct {
 	// answer, which must not block, ends the scheduler's call for the binding.
 	answer   func(error)
 	calledAt mono.Time // When the newest such call came. Zero if none has.
+
+	inAnnotation bool      // See storedpeers.go.
+	keptAt       mono.Time // When that was first stored.
 
 	askJob   bool      // See core.askJobs.
 	lingered bool      // See lentKind.mustStop.
@@ -212,7 +216,7 @@ func (c lentKind) reviewed(p *pod) {
 	l := p.lent
 	if p.stage == ended && p.end.Reason.Kill() && !l.told {
 		l.told = true
-		c.tell(notice{namespace: l.namespace, name: l.name, uid: p.uid, fate: p.fate, deleted: p.abandoned()})
+		c.tell(notice{namespace: l.namespace, name: l.name, uid: p.uid, fate: p.fate, deleted: p.abandoned(), showsOutput: l.showsOutput})
 	}
 	if p.stage >= running || !p.wanted && !p.stage.live() {
 		c.declassify(p)
@@ -254,7 +258,7 @@ func (c *core) planOf(now mono.Time, id uid) (plan, bool) {
 		next.finalFor = now.Sub(l.finalAt)
 	case f.stage == running: // It still has its gate only after a restore of etcd.
 		next.ungate, next.bind, next.inherited = true, p.clearToBind(now), p.inherited()
-	case f.stage == offered && !p.turn.held:
+	case f.stage == offered && !p.turn.held && !p.followsPeer(now):
 		next.ungate, next.nominate = true, !p.turn.chosen
 		if !p.turn.open {
 			next.nominee = realName(p.turn.node)

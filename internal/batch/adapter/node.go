@@ -222,6 +222,7 @@ func (n *virtualNode) renew(ctx context.Context, handled grant.Cursor) (grant.Cu
 	lease.Spec = coordinationv1.LeaseSpec{HolderIdentity: &n.name, LeaseDurationSeconds: new(int32(leaseSeconds)), RenewTime: new(metav1.NowMicro())}
 	if lease, err = leases.Update(ctx, lease, metav1.UpdateOptions{}); err == nil {
 		n.written = lease
+		n.locked(n.core.peersKept)
 	}
 	return stored, err
 }

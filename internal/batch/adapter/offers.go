@@ -168,6 +168,12 @@ func (p *pod) clearToBind(now mono.Time) bool {
 			return false
 		}
 		readyAt = max(readyAt, g.since)
+		if g.needsStoring() {
+			if l.keptAt == 0 {
+				return false
+			}
+			readyAt = max(readyAt, l.keptAt)
+		}
 	}
 	if !l.calling(now) {
 		readyAt = now

@@ -70,12 +70,20 @@ func (s *groups) peersOf(from origin) *peers {
 	if known, ok := s.finished.Get(from); ok {
 		return known.(*peers)
 	}
-	none := &peers{jobs: sets.New[types.UID](), succeeded: sets.New[mark](), failed: sets.New[mark]()}
+	none := newPeers()
 	s.finished.Add(from, none)
 	return none
 }
 
-func (p *peers) add(id uid, phase corev1.PodPhase) {
+func newPeers() *peers {
+	return &peers{jobs: sets.New[types.UID](), succeeded: sets.New[mark](), failed: sets.New[mark]()}
+}
+
+func (p *peers) add(owner controller, id uid, phase corev1.PodPhase) {
+	if owner.job != "" {
+		p.jobs.Insert(owner.uid)
+		return
+	}
 	all := p.failed
 	if phase == corev1.PodSucceeded {
 		all = p.succeeded
@@ -142,12 +150,11 @@ func (t *term) noteFinished(now mono.Time, pod *corev1.Pod) {
 		}
 	}
 	for _, witness := range witnesses {
-		switch done := s.peersOf(origin{key, witness}); {
-		case witness.uid == "": // Nothing tells one run of such pods from the next.
-		case owner.job != "":
-			done.jobs.Insert(owner.uid)
-		default:
-			done.add(uid(pod.UID), pod.Status.Phase)
+		if witness.uid == "" { // Nothing tells one run of such pods from the next.
+			continue
+		}
+		s.peersOf(origin{key, witness}).add(owner, uid(pod.UID), pod.Status.Phase)
+		if owner.job == "" || witness != owner {
 			s.toStore[origin{key, witness}] = now
 		}
 	}

@@ -21,8 +21,8 @@ func TestAGroupWaitsOnlySoLongForAFailedPeerToBeReplaced(t *testing.T) {
 		w.core.seenLent(w.now, uid(name), facts{}, news)
 	}
 	done := w.core.groups.peersOf(origin{groupKey("team", "begun"), workflow})
-	done.add("a", corev1.PodSucceeded)
-	done.add("b", corev1.PodFailed)
+	done.add(controller{}, "a", corev1.PodSucceeded)
+	done.add(controller{}, "b", corev1.PodFailed)
 	w.pass(replaceWithin - 5*time.Second)
 	w.expectUngated()
 	w.pass(6 * time.Second)

@@ -1,12 +1,8 @@
 package adapter
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"sublet.example/sublet/internal/base/knownbug"
-	"sublet.example/sublet/internal/batch/gang"
 )
 
 func TestAGroupGivesUpItsRoomSoonAfterThePoolHasBecomeTooSmallForIt(t *testing.T) {
@@ -18,14 +14,10 @@ func TestAGroupGivesUpItsRoomSoonAfterThePoolHasBecomeTooSmallForIt(t *testing.T
 	w.submitGroup("g", 3, "a", "b", "c")
 	w.lend(0, 2)
 	w.submit("single")
-	var broken error
-	if w.pass(2 * time.Minute); !w.planOf("single").ungate {
-		broken = errors.New("a pod waits for room that the group can't use")
+	if w.pass(10 * time.Second); w.planOf("single").ungate {
+		t.Error("the group lost its room in a short dip")
 	}
-	for waited := time.Duration(0); !w.planOf("single").ungate; waited += time.Second {
-		if w.pass(0); waited > gang.Patience {
-			t.Fatal("the pod never gets the room")
-		}
+	if w.pass(30 * time.Second); !w.planOf("single").ungate {
+		t.Error("a pod waits for room that the group can't use")
 	}
-	knownbug.Shows(t, "pod-group-keeps-room", "the group can't use", broken)
 }

@@ -1,12 +1,11 @@
 package adapter
 
 import (
-	"errors"
 	"os"
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/base/knownbug"
+	"k8s.io/apimachinery/pkg/types"
 )
 
 func TestTheStoredSampleOfFinishedPeersStillCounts(t *testing.T) {
@@ -32,16 +31,42 @@ func TestTheStoredSampleOfFinishedPeersStillCounts(t *testing.T) {
 func TestAGroupDoesNotWaitForAPeerThatWentAfterTheLastRenewal(t *testing.T) {
 	first, next, news := newLentPool(t, 9), newLentPool(t, 9), waitingIn("team", "g", 2)
 	news.controller = controller{uid: "workflow"}
-	bound := news
-	bound.boundTo = "0"
-	for _, id := range []uid{"succeeds and is deleted", "is killed"} {
-		first.core.seenLent(first.now, id, facts{}, bound)
+	ids := []uid{"succeeds and is deleted", "is killed"}
+	for _, id := range ids {
+		first.core.seenLent(first.now, id, facts{}, news)
+	}
+	first.pass(0)
+	for _, id := range ids {
+		first.schedule(id)
+		first.answerFor(id, 0)
+		first.update(id, func(f *lentFacts) { f.boundTo = "0" })
 	}
 	next.core.groups.recallPeers(next.now, first.core.groups.storedPeers(first.now))
 	next.core.seenLent(next.now, "replacement", facts{}, news)
-	var broken error
-	if next.pass(2 * replaceWithin); next.core.pods["replacement"].stage == unprepared {
-		broken = errors.New("the replacement still waits")
+	if next.pass(replaceWithin / 2); next.core.pods["replacement"].stage != unprepared {
+		t.Error("the controller had no time to replace both")
 	}
-	knownbug.Shows(t, "peer-goes-between-adapters", "still waits", broken)
+	if next.pass(replaceWithin); next.core.pods["replacement"].stage == unprepared {
+		t.Error("the replacement still waits")
+	}
+}
+
+func TestAPeerIsStoredBeforeItIsBound(t *testing.T) {
+	w, next, news := newLentPool(t, 9), newLentPool(t, 9), waitingIn("team", "g", 2)
+	for _, id := range []uid{"a", "b"} {
+		news.controller = controller{types.UID(id), string(id)}
+		w.core.seenLent(w.now, id, facts{}, news)
+	}
+	w.pass(0)
+	for _, id := range []uid{"a", "b"} {
+		w.schedule(id)
+		w.answerFor(id, 0)
+	}
+	w.expectBound()
+	next.core.groups.recallPeers(next.now, w.core.groups.storedPeers(w.now))
+	w.core.peersKept(w.now)
+	w.expectBound("a", "b")
+	if jobs := next.core.groups.peersOf(origin{"team/g", news.controller}).jobs; !jobs.Has("a") {
+		t.Errorf("a successor knows only of the Jobs %v", jobs)
+	}
 }

@@ -297,7 +297,9 @@ func (r *lentRig) reasonFirst() {
 		{Reason: "ContainerStatusUnknown"}, {Reason: "StartError", Message: "failed to start containerd task: context canceled"},
 	} {
 		for _, status := range []kubeapi.Patch{{}, {"phase": "Failed"}} {
-			kubetest.Must(r.t, show("victim", status, end))
+			if err := show("victim", status, end); (err != nil) != (end == killed) { // Only the others need the webhook.
+				r.t.Errorf("the end %+v got %v", end, err)
+			}
 			if shown := r.Get("pod/victim", phase+"}{.status.containerStatuses"); shown != "Running" {
 				r.t.Errorf("the end %+v should be held back, and the pod shows %s", end, shown)
 			}
@@ -327,7 +329,8 @@ func (r *lentRig) reasonFirst() {
 func (r *lentRig) jobAfterAKill() {
 	r.Apply(`{apiVersion: batch/v1, kind: Job, metadata: {name: job}, spec: {backoffLimit: 0,
   podFailurePolicy: {rules: [{action: Ignore, onPodConditions: [{type: DisruptionTarget}]}]},
-  template: {spec: {restartPolicy: Never, terminationGracePeriodSeconds: 1, containers: [{name: main, image: work}]}}}}`)
+  template: {metadata: {annotations: {sublet.example/last-output: "true"}},
+    spec: {restartPolicy: Never, terminationGracePeriodSeconds: 1, containers: [{name: main, image: work}]}}}}`)
 	running := func(other string) (name string) {
 		kubetest.Await(r.t, "a pod of the Job to run", func() bool {
 			name = r.Kubectl("get", "pods", "--selector=job-name=job", "--field-selector=status.phase=Running", "-o", "jsonpath={.items[*].metadata.name}")

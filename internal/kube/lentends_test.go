@@ -3,6 +3,11 @@
 package kube_test
 
 import (
+	"cmp"
+	"encoding/json"
+	"log/slog"
+	"strings"
+	"sync"
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
@@ -10,20 +15,27 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/internal/kube/kubetest"
+	"sublet.example/sublet/internal/kube/lentpod"
+	"sublet.example/sublet/internal/node/kubelet"
 )
 
 func TestLentPodsShowTheirOwnResultsAndNoOthers(t *testing.T) {
-	r, _ := newLentPool(t, 1)
-	for _, name := range []string{"succeeded", "failed", "warned", "lost"} {
+	r, adapter := newLentPool(t, 1)
+	for _, name := range []string{"succeeded", "failed", "warned", "lost", "late", "killed", "half", "flushing"} {
 		r.Apply(lentPod(name, "10Mi", "", ""))
 		r.awaitRunning(name)
 	}
 	r.kubelets.mu.Lock()
 	r.kubelets.down = r.nodes[0] // The test speaks for it.
 	r.kubelets.mu.Unlock()
-	show := func(name string, phase corev1.PodPhase, end corev1.ContainerStateTerminated) {
+	heard := map[string]string{"late": r.Get("pod/late", ".metadata.generation")} // Of the others, the kubelet has heard all.
+	try := func(name string, phase corev1.PodPhase, end corev1.ContainerStateTerminated) error {
 		status := kubeapi.Patch{"phase": phase, "containerStatuses": []corev1.ContainerStatus{{Name: "main", State: corev1.ContainerState{Terminated: &end}}}}
-		kubetest.Must(t, r.API.PatchPod(t.Context(), "default", name, r.kubelets.last(name).UID, kubeapi.Patch{"status": status}, "status"))
+		status["observedGeneration"] = json.Number(cmp.Or(heard[name], r.Get("pod/"+name, ".metadata.generation")))
+		return r.API.PatchPod(t.Context(), "default", name, r.kubelets.last(name).UID, kubeapi.Patch{"status": status}, "status")
+	}
+	show := func(name string, phase corev1.PodPhase, end corev1.ContainerStateTerminated) {
+		kubetest.Must(t, try(name, phase, end))
 	}
 	reclaim := func(name string) {
 		kubetest.Must(t, r.API.Disrupt(t.Context(), "default", name, r.kubelets.last(name).UID, container.End{Reason: container.ReclaimedCPU}))
@@ -38,8 +50,15 @@ func TestLentPodsShowTheirOwnResultsAndNoOthers(t *testing.T) {
 		}
 	}
 
+	show("flushing", corev1.PodRunning, corev1.ContainerStateTerminated{}) // Only a sidecar is left.
+	reclaim("flushing")
+	if show("flushing", corev1.PodSucceeded, corev1.ContainerStateTerminated{}); r.Get("pod/flushing", phase) != "Succeeded" {
+		t.Error("a pod whose work was done before its notice has not succeeded")
+	}
+
 	reclaim("warned")
-	for range 2 { // A kubelet repeats a status that the pod does not show.
+	_ = try("warned", corev1.PodRunning, corev1.ContainerStateTerminated{}) // This must not make it look the same.
+	for range 2 {                                                           // A kubelet repeats a status that the pod does not show.
 		show("warned", corev1.PodSucceeded, corev1.ContainerStateTerminated{})
 		if got := r.Get("pod/warned", phase) + " " + r.Get("pod/warned", ".status.containerStatuses[0].state.terminated.exitCode"); got != "Failed 143" {
 			t.Errorf("a pod that exited with 0 on its notice shows %s", got)
@@ -48,4 +67,38 @@ func TestLentPodsShowTheirOwnResultsAndNoOthers(t *testing.T) {
 
 	show("lost", corev1.PodFailed, corev1.ContainerStateTerminated{ExitCode: 255, Reason: "Unknown"})
 	kubetest.Await(t, "the pod to show that its kubelet has no result", func() bool { return kubeapi.Has(r.kubelets.last("lost"), kubeapi.NoResult) })
+
+	adapter.Kill()
+	reclaim("late")
+	r.expectRefused("", "is being deleted", "patch", "pod/late", "-p", `{"spec": {"activeDeadlineSeconds": 999}}`)
+	if show("late", corev1.PodSucceeded, corev1.ContainerStateTerminated{}); r.Get("pod/late", phase) != "Succeeded" {
+		t.Error("a pod that had succeeded before its kubelet heard of its eviction does not show that")
+	}
+	reclaim("half")
+	show("half", corev1.PodFailed, corev1.ContainerStateTerminated{ExitCode: 128, Reason: "StartError", Message: lentpod.LatchPath})
+	err := try("killed", corev1.PodFailed, corev1.ContainerStateTerminated{ExitCode: 137, Message: lentpod.KillMarker + "lease_expired"})
+	if err == nil || !strings.Contains(err.Error(), "not yet said why") {
+		t.Errorf("a node's own kill should be held back with no wait for an adapter, and got %v", err)
+	}
+}
+
+func TestLentPodsMakeWayForAServiceWhileNoAdapterAnswers(t *testing.T) {
+	r, adapter := newLentPool(t, 1)
+	r.Apply(lentPod("victim", "10Mi", "labels: {app: victim}, finalizers: [test/keep],", ""))
+	node := r.awaitRunning("victim")
+	r.kubelets.mu.Lock()
+	r.kubelets.down = node
+	r.kubelets.mu.Unlock()
+	adapter.Kill()
+	var agent sync.WaitGroup
+	t.Cleanup(agent.Wait)
+	source := kubelet.New(kubelet.Config{API: r.API, Node: node, StateDir: t.TempDir(), RunDir: t.TempDir(), ReadOnly: true, Log: slog.Default()})
+	agent.Go(func() { source.Run(t.Context()) })
+	kubetest.Start(t, "kube-scheduler", "--kubeconfig", r.Kubeconfig, "--leader-elect=false", "--secure-port=0")
+	r.Apply(lentPod("service", "10Mi", `labels: {sublet.example/lent: "false"},`, `affinity: {podAntiAffinity: {requiredDuringSchedulingIgnoredDuringExecution:
+  [{topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: victim}}}]}},`))
+	r.awaitDisrupted("victim")
+	r.kubelets.show(r.kubelets.last("victim"), corev1.PodSucceeded)
+	r.AwaitValue("pod/service", ".spec.nodeName", node)
+	r.AwaitValue("pod/victim", phase, "Failed")
 }

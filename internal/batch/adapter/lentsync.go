@@ -43,7 +43,7 @@ func (t *term) changedLent(pod *corev1.Pod) {
 		unschedulable: slices.ContainsFunc(pod.Status.Conditions, func(c corev1.PodCondition) bool {
 			return c.Type == corev1.PodScheduled && c.Reason == corev1.PodReasonUnschedulable
 		}),
-		exited: kubeapi.Has(pod, kubeapi.Exited),
+		exited: kubeapi.Has(pod, kubeapi.Exited), showsOutput: pod.Annotations[lentpod.LastOutputAnnotation] == "true",
 	}
 	news.Lent, _ = podspec.BuildLent(pod) // The extender gives the error to the scheduler, which shows it.
 	if news.boundTo == "" {
@@ -118,7 +118,8 @@ func (t *term) report(ctx context.Context, o *object, next plan) error {
 		t.queue.AddAfter(id, t.kubeletsWord-next.finalFor)
 		return nil
 	case awaited: // The pod keeps the end from here on, so that later ends can be confirmed.
-		return t.patch(ctx, o, kubeapi.Setting(corev1.PodCondition{Type: kubeapi.Exited, Message: "its kubelet has yet to give the result"}), "status")
+		exited := kubeapi.Setting(corev1.PodCondition{Type: kubeapi.Exited, Message: "its kubelet has yet to give the result"})
+		return t.patch(ctx, o, exited.OnlyOver(o.Pod), "status") // If it has been deleted meanwhile, that may be why it exited.
 	case orphaned: // No kubelet will finish it, and a Job would wait for that. The grant's lease has run out, so it is dead.
 		if err := t.api.DeletePod(ctx, o.Namespace, o.Name, o.UID, new(int64(0))); err != nil {
 			return err

@@ -24,8 +24,9 @@ type notice struct {
 	namespace, name string
 	uid             uid
 	fate
-	deleted  bool   // Before it was killed, so no report of the kill will record the reason.
-	waitsFor string // If it is set, the pod is not dead but waiting.
+	deleted     bool // Before it was killed, so no report of the kill will record the reason.
+	showsOutput bool
+	waitsFor    string // If it is set, the pod is not dead but waiting.
 }
 
 func (t *term) tell(o notice) {
@@ -59,6 +60,9 @@ func (t *term) publish(o notice) error {
 		if err := t.api.RecordEnd(ctx, pod, o.realNode(), o.container, o.end); err != nil {
 			return err
 		}
+	}
+	if !o.showsOutput {
+		return nil
 	}
 	if last := t.lastOutput(ctx, o.fate); last != "" {
 		return t.api.RecordLastOutput(ctx, pod, last)

@@ -35,12 +35,17 @@ func IsDisruption(why container.Reason) bool { return why.Disrupted() || why == 
 // Disrupt ends a lent pod as a preemption does: it says why in a condition and an event, and then deletes the pod, with the pod's own grace.
 // To write the phase would not do, since the kubelet writes Running over it. A pod that is gone or has finished is left as it is.
 func (c *Client) Disrupt(ctx context.Context, namespace, name string, uid types.UID, why container.End) error {
+	return c.whileUnfinished(ctx, namespace, name, uid, func(pod *corev1.Pod) error { return c.disruptVersion(ctx, pod, why) })
+}
+
+// whileUnfinished gives write the newest version of a pod, again after each conflict, unless the pod is gone or has finished.
+func (c *Client) whileUnfinished(ctx context.Context, namespace, name string, uid types.UID, write func(*corev1.Pod) error) error {
 	return retry.RetryOnConflict(retry.DefaultRetry, func() error {
 		named, err := c.Pods(namespace).List(ctx, metav1.ListOptions{FieldSelector: "metadata.name=" + name}) // No caller may get pods.
 		if err != nil || len(named.Items) == 0 || named.Items[0].UID != uid || Finished(&named.Items[0]) {
 			return err
 		}
-		return c.disruptVersion(ctx, &named.Items[0], why)
+		return write(&named.Items[0])
 	})
 }
 
@@ -50,9 +55,7 @@ func (c *Client) disruptVersion(ctx context.Context, pod *corev1.Pod, why contai
 	if !IsDisruption(why.Reason) {
 		condition.Type = Killed
 	}
-	patch := Setting(condition)
-	patch["metadata"] = Patch{"resourceVersion": pod.ResourceVersion}
-	pod, err := c.patchPod(ctx, pod.Namespace, pod.Name, pod.UID, patch, "status")
+	pod, err := c.patchPod(ctx, pod.Namespace, pod.Name, pod.UID, Setting(condition).OnlyOver(pod), "status")
 	if pod == nil {
 		return err
 	}
@@ -90,6 +93,12 @@ func Setting(condition corev1.PodCondition) Patch {
 
 // Patch is a strategic merge patch, or a part of one.
 type Patch map[string]any
+
+// OnlyOver makes a patch a conflict on any version of a pod but the given one.
+func (p Patch) OnlyOver(pod *corev1.Pod) Patch {
+	p["metadata"] = Patch{"resourceVersion": pod.ResourceVersion}
+	return p
+}
 
 // PatchPod changes a pod's spec or status. It does nothing if the pod is gone, or another has its name.
 func (c *Client) PatchPod(ctx context.Context, namespace, name string, uid types.UID, patch Patch, subresource ...string) error {

@@ -47,7 +47,7 @@ func TestTheChartOnAClusterThatHasNothingElse(t *testing.T) {
 	t.Log("reading a killed pod's output without its node")
 	id := r.idOf("batch")
 	r.typeIn(operate + "drain --within=0s " + Node)
-	r.awaitEvent("batch", "LastOutput", "sleeping")
+	r.awaitEvent("batch", "Drained", "sublet logs "+id)
 	r.Await("the store to have it", func() bool {
 		r.Guest("kill -STOP $(pidof sublet-agent)")
 		defer r.Guest("kill -CONT $(pidof sublet-agent)")

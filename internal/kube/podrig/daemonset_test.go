@@ -14,12 +14,14 @@ import (
 // keeper is a command that prints the PID of each.
 const keeper = "pgrep -f -- '[-]-transient'"
 
+const showsOutput = `annotations: {sublet.example/last-output: "true"}`
+
 // TestTheDaemonSetsLife has a pod outlive an upgrade and a crash of the agent's pod, and more of the agent, and then get notice of a drain.
 func TestTheDaemonSetsLife(t *testing.T) {
 	r := Start(t, Options{})
 	w, checkout := newWitness(r), startService(r, "checkout", 500, 64)
 	hook := fmt.Sprintf(`lifecycle: {preStop: {exec: {command: [wget, -qO-, "http://%s/polite/handover"]}}}`, w.address)
-	r.Apply("{apiVersion: v1, kind: Pod, metadata: {name: polite}, spec: {containers: [" +
+	r.Apply("{apiVersion: v1, kind: Pod, metadata: {name: polite, " + showsOutput + "}, spec: {containers: [" +
 		w.container("main", 32, "trap 'echo goodbye; exit' TERM; while sleep 1; do say beat; done", hook) + "]}}")
 	w.hear("polite", "beat", time.Time{})
 	id := r.idOf("polite")
@@ -52,7 +54,7 @@ func TestTheDaemonSetsLife(t *testing.T) {
 
 	t.Log("a kill while no adapter is up")
 	r.Operate("uncordon", Node)
-	r.Apply("{apiVersion: v1, kind: Pod, metadata: {name: orphan}, spec: {containers: [" + w.container("main", 32, "echo last words; say up; sleep inf", "") + "]}}")
+	r.Apply("{apiVersion: v1, kind: Pod, metadata: {name: orphan, " + showsOutput + "}, spec: {containers: [" + w.container("main", 32, "echo last words; say up; sleep inf", "") + "]}}")
 	w.hear("orphan", "up", time.Time{})
 	r.Adapter.Kill()
 	r.awaitEvent("orphan", "LastOutput", "last words")

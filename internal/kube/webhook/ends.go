@@ -12,13 +12,10 @@ import (
 	"sublet.example/sublet/internal/kube/kubeapi"
 )
 
-// cutShortCode is the exit code of a process that SIGTERM has ended.
-const cutShortCode = 143
-
 // Ends answers the API server's reviews of a status that is not the pod's own result. The chart's conditions pick those.
 var Ends = mutation(func(request *admissionv1.AdmissionRequest, pod *corev1.Pod) error {
 	if pod.DeletionTimestamp != nil {
-		failCutShort(&pod.Status)
+		kubeapi.CutShort(&pod.Status, "it exited with 0 only after it was told to stop")
 		return nil
 	}
 	var old corev1.Pod
@@ -28,16 +25,6 @@ var Ends = mutation(func(request *admissionv1.AdmissionRequest, pod *corev1.Pod)
 	holdBack(pod, &old)
 	return nil
 })
-
-// failCutShort fails a pod that exited with 0 once it was told to stop, since its work is not done.
-func failCutShort(status *corev1.PodStatus) {
-	status.Phase, status.Message = corev1.PodFailed, "it exited with 0 only after it was told to stop"
-	for _, c := range status.ContainerStatuses {
-		if end := c.State.Terminated; end != nil {
-			end.ExitCode, end.Reason = cutShortCode, "Error"
-		}
-	}
-}
 
 // holdBack keeps of a status only that it came. The kubelet sends it again for as long as the pod shows another.
 func holdBack(pod, old *corev1.Pod) {

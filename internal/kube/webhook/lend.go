@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	scheduling "k8s.io/component-helpers/scheduling/corev1"
+	"k8s.io/utils/ptr"
 	"sigs.k8s.io/yaml"
 
 	"sublet.example/sublet/internal/kube/lentpod"
@@ -51,11 +53,24 @@ func (h Webhook) Lend(pod *corev1.Pod) error {
 		loosen(c.LivenessProbe)
 		loosen(c.StartupProbe)
 	}
+	noteUntilSuccess(pod)
 	if err := moveRequests(pod); err != nil {
 		return err
 	}
 	_, err := podspec.BuildLent(pod)
 	return err
+}
+
+func noteUntilSuccess(pod *corev1.Pod) {
+	var names []string
+	for _, c := range pod.Spec.Containers { // An init container runs again with each new sandbox, whatever its result.
+		if ptr.Deref(c.RestartPolicy, corev1.ContainerRestartPolicy(pod.Spec.RestartPolicy)) == corev1.ContainerRestartPolicyOnFailure {
+			names = append(names, c.Name)
+		}
+	}
+	if delete(pod.Annotations, lentpod.UntilSuccessAnnotation); names != nil {
+		metav1.SetMetaDataAnnotation(&pod.ObjectMeta, lentpod.UntilSuccessAnnotation, strings.Join(names, ","))
+	}
 }
 
 // latchEphemeral is for `kubectl debug`.

@@ -87,6 +87,8 @@ func TestWhatCannotBeHonouredIsRefusedByName(t *testing.T) {
 
 		"spec.initContainers[0].securityContext.privileged":      "spec: {initContainers: [{securityContext: {privileged: true}}], " + plain + "}",
 		"spec.containers[0].securityContext.capabilities.add[1]": "spec: {containers: [{securityContext: {capabilities: {add: [CHOWN, cap_sys_admin]}}}]}",
+		"spec.containers[0].securityContext.capabilities.add[0]": "spec: {containers: [{securityContext: {capabilities: {add: [DAC_READ_SEARCH]}}}]}",
+		"spec.containers[0].securityContext.capabilities.add[2]": "spec: {containers: [{securityContext: {capabilities: {add: [NET_ADMIN, NET_RAW, SYS_TIME]}}}]}",
 		"spec.containers[0].ports[0].hostPort":                   "spec: {containers: [{ports: [{hostPort: 80}]}]}",
 		"spec.containers[0].resources.limits.hugepages-2Mi":      "spec: {containers: [{resources: {limits: {hugepages-2Mi: 2Mi}}}]}",
 		"spec.resources.limits.hugepages-1Gi":                    "spec: {resources: {limits: {hugepages-1Gi: 1Gi}}, " + plain + "}",
@@ -164,6 +166,16 @@ func TestThePatchLeavesAloneWhatANewerKubernetesHasAdded(t *testing.T) {
 	for _, bad := range []string{"", "{}", "[1]"} {
 		if code := post(bad).Code; code != http.StatusBadRequest {
 			t.Errorf("the body %q got %d", bad, code)
+		}
+	}
+}
+
+func TestTheNodeIsToldWhichContainersRestartOnlyAfterAFailure(t *testing.T) {
+	const containers = "initContainers: [{name: init}], containers: [{name: a}, {name: b, restartPolicy: OnFailure}, {name: c, restartPolicy: Always}]"
+	for policy, want := range map[string]string{"OnFailure": "a,b", "Always": "b", "Never": "b"} {
+		pod, _ := lend(t, "spec: {restartPolicy: "+policy+", "+containers+"}")
+		if got := pod.Annotations[lentpod.UntilSuccessAnnotation]; got != want {
+			t.Errorf("under %s they are %q, want %q", policy, got, want)
 		}
 	}
 }

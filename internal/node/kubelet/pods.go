@@ -92,6 +92,7 @@ func (s *Source) Listed(pods []*corev1.Pod) {
 			m.Pods[uid] = p
 		}
 		clear(s.once)
+		clear(s.stopped)
 		for _, p := range pods {
 			s.setLocked(p, summarize(p))
 		}
@@ -118,6 +119,7 @@ func (s *Source) set(p *corev1.Pod, summary pod) {
 func (s *Source) setLocked(p *corev1.Pod, summary pod) {
 	uid := uidOf(p)
 	s.noteRestartsLocked(p, summary)
+	s.noteStoppedLocked(p, summary)
 	if _, seen := s.placed[uid]; summary.Left || summary.Lent || p.DeletionTimestamp != nil {
 		delete(s.placed, uid)
 	} else if !seen {

@@ -76,6 +76,7 @@ type Source struct {
 	// placed has the pods that are bound here and not on their way out: true until this Source has seen their cgroup.
 	placed  map[string]bool
 	once    map[string]error // By UID: see RunsOnce.
+	stopped map[string]*stoppedPod
 	changed func()
 	groups  []podGroup // As of the last Find.
 }
@@ -85,7 +86,7 @@ func New(cfg Config) *Source {
 	cfg.proc = cmp.Or(cfg.proc, "/proc")
 	s := &Source{
 		cfg: cfg, warn: rate.Sometimes{Interval: 10 * time.Minute},
-		placed: map[string]bool{}, once: map[string]error{}, changed: func() {},
+		placed: map[string]bool{}, once: map[string]error{}, stopped: map[string]*stoppedPod{}, changed: func() {},
 		pods: tree{top: cfg.Parent, skip: cfg.Batch}, elsewhere: tree{top: cfg.Machine, skip: cfg.Batch},
 	}
 	var err error
@@ -110,6 +111,7 @@ func (s *Source) Run(ctx context.Context) {
 	if s.cfg.API != nil {
 		here := kubeapi.Selector{Fields: nodeField + "=" + s.cfg.Node}
 		following.Go(func() { s.cfg.API.FollowPods(ctx, here, kubeapi.Cached, watchPatience, s) })
+		following.Go(func() { tick.Every(ctx, time.Second, func() { s.finishStopped(ctx, time.Now()) }) })
 	}
 	for ctx.Err() == nil {
 		select {

@@ -93,7 +93,7 @@ func (p *Plugin) cgroupsPath(gate *kubelet.Gate, c *api.Container) (string, erro
 func (p *Plugin) describe(pod *api.PodSandbox, c *api.Container) (s kubelet.Sandbox, terminationLog string) {
 	s = kubelet.Sandbox{
 		Namespace: pod.GetNamespace(), Name: pod.GetName(), LogDir: pod.GetAnnotations()[logDirAnnotation],
-		Cgroup: p.Root.Child(pod.GetLinux().GetCgroupParent()).String(),
+		Cgroup: p.Root.Child(pod.GetLinux().GetCgroupParent()).String(), ShowsOutput: pod.GetAnnotations()[lentpod.LastOutputAnnotation] == "true",
 	}
 	podDir := "/pods/" + pod.GetUid() + "/"
 	for _, m := range c.GetMounts() {

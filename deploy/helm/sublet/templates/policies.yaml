@@ -29,6 +29,14 @@ spec:
       message: "Sublet can't honour a change of spec.containers[*].resources (a lent pod keeps the size at which it was admitted)"
     - expression: "!variables.changed || object.metadata.?labels[?'sublet.example/lent'].orValue('') == 'true'"
       message: "Sublet can't honour a change of metadata.labels[sublet.example/lent] (a lent pod stays one)"
+    # The webhook for ends takes work that shows as done to have come before the deletion, and the newest generation to be the deletion's.
+    - expression: >-
+        !variables.changed || !has(oldObject.metadata.deletionTimestamp) || object.status.phase in ['Failed', 'Succeeded'] ||
+        !{{ include "sublet.workDone" "object" }} || {{ include "sublet.workDone" "oldObject" }} || {{ include "sublet.unwarned" . }}
+      message: a lent pod that was told to stop shows its exits only with its last phase
+    - expression: >-
+        !variables.changed || !has(oldObject.metadata.deletionTimestamp) || object.metadata.?generation.orValue(0) == oldObject.metadata.?generation.orValue(0)
+      message: "Sublet can't honour a change of spec (the lent pod is being deleted)"
     - expression: "variables.lent || !{{ include "sublet.isCaller" . }}"
       message: Sublet may change only lent pods
       reason: Forbidden
@@ -60,7 +68,10 @@ request.userInfo.username.matches('^system:serviceaccount:{{ .Release.Namespace 
 {{- end }}
 {{- /* A container was killed by its node, stopped by the latch, or lost with the kubelet, the runtime or the power. */}}
 {{- define "sublet.killed" -}}
-{{ include "sublet.anyKilled" "(object.status.?containerStatuses.orValue([]) + object.status.?initContainerStatuses.orValue([]))" }}
+{{ include "sublet.statuses" . | include "sublet.anyKilled" }}
+{{- end }}
+{{- define "sublet.statuses" -}}
+(object.status.?containerStatuses.orValue([]) + object.status.?initContainerStatuses.orValue([]))
 {{- end }}
 {{- define "sublet.anyKilled" -}}
 {{ . }}.filter(c, has(c.state.terminated)).map(c, c.state.terminated).exists(e, {{ include "sublet.isKill" . | replace "\n" " " }})
@@ -68,4 +79,12 @@ request.userInfo.username.matches('^system:serviceaccount:{{ .Release.Namespace 
 {{- define "sublet.isKill" -}}
 e.?message.orValue('').startsWith('sublet-stopped: ') || e.?reason.orValue('').endsWith('Unknown') ||
 e.?reason.orValue('') == 'StartError' && e.?message.orValue('').matches('sublet-stopped: |/proc/sublet-has-not-admitted-this-pod|: context canceled')
+{{- end }}
+{{- /* A deletion raises the generation, so a kubelet that names an older one had not heard of it. */}}
+{{- define "sublet.unwarned" -}}
+has(object.status.observedGeneration) && object.status.observedGeneration < object.metadata.?generation.orValue(0)
+{{- end }}
+{{- /* All but the sidecars have succeeded. */}}
+{{- define "sublet.workDone" -}}
+({{ . }}.spec.restartPolicy != 'Always' && has({{ . }}.status.containerStatuses) && {{ . }}.status.containerStatuses.all(c, c.state.?terminated.?exitCode.orValue(1) == 0))
 {{- end }}

@@ -43,6 +43,22 @@ failurePolicy: Fail
 timeoutSeconds: 5
 reinvocationPolicy: IfNeeded
 {{- end }}
+{{- /* A success after a notice. */}}
+{{- define "sublet.cutShort" -}}
+object.status.phase == 'Succeeded' &&
+oldObject.status.?conditions.orValue([]).exists(c, c.type in ['DisruptionTarget', 'sublet.example/Killed'] && c.status == 'True') &&
+(oldObject.status.phase == 'Failed' || !({{ include "sublet.unwarned" . }} || {{ include "sublet.workDone" "oldObject" }} ||
+oldObject.status.conditions.exists(c, c.type == 'sublet.example/Exited')))
+{{- end }}
+{{- /*
+An end that only the kubelet knows of. A node's own kills are left to the policy: they come in crowds when the adapters are down, and a
+kubelet sends one status at a time, so services' would wait behind each call.
+*/}}
+{{- define "sublet.lostForGood" -}}
+object.status.?reason.orValue('') == '' && (object.status.phase in ['Failed', 'Succeeded'] ? {{ include "sublet.killed" . }} :
+object.spec.restartPolicy == 'Never' && {{ include "sublet.anyKilled" "object.status.?containerStatuses.orValue([])" }}) &&
+!{{ include "sublet.statuses" . }}.exists(c, c.state.?terminated.?message.orValue('').startsWith('sublet-stopped: '))
+{{- end }}
 {{- $hook := include "sublet.hook" (list . "/mutate" (get $tls "ca.crt")) }}
 # The API server itself picks the pods that asked, so a webhook that is down holds up no other.
 apiVersion: admissionregistration.k8s.io/v1
@@ -77,12 +93,10 @@ webhooks:
   - name: ends.sublet.example
     objectSelector: {matchLabels: {sublet.example/lent: "true"}}
     matchConditions:
-      - name: not-the-pods-own-result # A success after a notice, or a kill that has no reason yet.
+      - name: not-the-pods-own-result
         expression: >-
           oldObject.status.phase != 'Succeeded' && oldObject.spec.schedulerName == 'lent.sublet.example' && (has(object.metadata.deletionTimestamp) ?
-          object.status.phase == 'Succeeded' &&
-          oldObject.status.?conditions.orValue([]).exists(c, c.type in ['DisruptionTarget', 'sublet.example/Killed'] && c.status == 'True') :
-          object.status.?reason.orValue('') == '' && (object.status.phase in ['Failed', 'Succeeded'] ? {{ include "sublet.killed" . }} :
-          object.spec.restartPolicy == 'Never' && {{ include "sublet.anyKilled" "object.status.?containerStatuses.orValue([])" }}))
+          {{ include "sublet.cutShort" . | replace "\n" " " }} :
+          {{ include "sublet.lostForGood" . | replace "\n" " " }})
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods/status], operations: [UPDATE]}]
     {{- include "sublet.hook" (list . "/ends" (get $tls "ca.crt")) | nindent 4 }}

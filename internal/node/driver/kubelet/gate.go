@@ -31,6 +31,7 @@ type Sandbox struct {
 	Cgroup          string // The folder of the kubelet's own cgroup for the pod, which holds only the sandbox.
 	Dir             string // The kubelet's folder for the pod.
 	LogDir          string
+	ShowsOutput     bool `json:",omitempty"` // See [lentpod.LastOutputAnnotation].
 	// These two are empty if the pod shares the machine's.
 	Shm, IPC string // What is mounted at /dev/shm, and the IPC namespace.
 	IPCInode uint64 // Of that namespace, whose path has a PID in it.
@@ -85,7 +86,7 @@ func (g *Gate) File(content []byte) (string, error) {
 
 // Create says whether a container may be created now, and notes what a kill must know of it. The kubelet asks again after a refusal.
 func (g *Gate) Create(sandbox Sandbox, id, name, terminationLog string) error {
-	switch err := g.ended(); {
+	switch err := g.Ended(); {
 	case err != nil:
 		return err
 	case !g.folder.Has(ticketFile):
@@ -106,7 +107,7 @@ func (g *Gate) Create(sandbox Sandbox, id, name, terminationLog string) error {
 // Start says whether a container that has been created may start. Its first process exists, and has run nothing of the image.
 func (g *Gate) Start(id string, pid int) error {
 	inside, err := g.Group.Processes()
-	if ended := g.ended(); ended != nil { // Asked second, since a kill empties the group.
+	if ended := g.Ended(); ended != nil { // Asked second, since a kill empties the group.
 		return ended
 	} else if err != nil {
 		return err
@@ -152,7 +153,8 @@ func (g *Gate) Tighten(id string) error {
 	return g.Group.SetMemory(g.Request.Memory)
 }
 
-func (g *Gate) ended() error {
+// Ended returns why the gate is shut for good, or nil.
+func (g *Gate) Ended() error {
 	if m, ok := g.folder.Mark(rundir.Killed); ok {
 		return errors.New(killMessage(m.End))
 	}

@@ -201,7 +201,7 @@ func wallTime(at mono.Time) container.UnixMilli {
 func (i *instance) Tidy(end container.End) {
 	defer close(i.tidied)
 	if output := i.logs.take(); i.keepOutput != nil {
-		if sandbox, ok := i.sandbox(); ok && i.d.cfg.Kubernetes != nil && len(output) > 0 {
+		if sandbox, ok := i.sandbox(); ok && sandbox.ShowsOutput && i.d.cfg.Kubernetes != nil && len(output) > 0 {
 			go i.recordLastOutput(sandbox, string(output[max(0, len(output)-lentpod.LongestEvent):]))
 		}
 		i.d.complain(i.keepOutput(output))

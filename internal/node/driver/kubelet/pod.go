@@ -168,6 +168,7 @@ func (p *pod) look() (killedByAnother bool) {
 			p.Kill(end)
 		}
 	}
+	p.killIfResultLost()
 	if p.released() {
 		end := container.End{Reason: container.Exited}
 		if notice, warned := p.Folder.Mark(rundir.Warned); warned {

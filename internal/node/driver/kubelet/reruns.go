@@ -1,0 +1,61 @@
+//go:build linux
+
+package kubelet
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"sublet.example/sublet/container"
+)
+
+// containerd loses the code of a container that exits while it is down, and the kubelet takes that for a failure. So where only a
+// failure is to be restarted, the gate notes which life of the runtime answers for each run, and lets no later life restart it.
+
+const (
+	runPrefix = "run-"        // With a container's name, a link to the life of the runtime that answers for its last run.
+	lostFile  = "lost-result" // A link to the name of a container whose result is lost.
+)
+
+// Runs is the runs of one of a pod's containers, as one life of the runtime sees them.
+type Runs struct {
+	gate       *Gate
+	name, life string
+}
+
+// Runs is for a container that must not run again once it has succeeded.
+func (g *Gate) Runs(name, runtimesLife string) Runs { return Runs{g, name, runtimesLife} }
+
+func (r Runs) link() string { return r.gate.folder.Path(runPrefix + filepath.Base(r.name)) }
+
+// Know notes that this runtime has started a run, or seen it exit.
+func (r Runs) Know() error { return renameio.Symlink(r.life, r.link()) }
+
+// Failed notes that any runtime may restart the container.
+func (r Runs) Failed() error { return os.RemoveAll(r.link()) }
+
+// MayFollow says whether there may be another run. If the last may have succeeded unseen, it has the agent or the keeper end the pod.
+func (r Runs) MayFollow() error {
+	switch life, err := os.Readlink(r.link()); {
+	case life == r.life, errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	}
+	return errors.Join(errors.New(killMessage(lostResult(r.name))), renameio.Symlink(r.name, r.gate.folder.Path(lostFile)))
+}
+
+func lostResult(name string) container.End {
+	return container.End{Reason: container.NodeFault, Detail: fmt.Sprintf("container %s has no result, since the runtime restarted at its exit; it may have succeeded", name)}
+}
+
+func (p *pod) killIfResultLost() {
+	if name, err := os.Readlink(p.Folder.Path(lostFile)); err == nil {
+		p.Kill(lostResult(name))
+	}
+}

@@ -3,6 +3,7 @@
 package linux
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -100,12 +101,30 @@ func (s site) lent() bool {
 }
 
 func (d runDir) agentIsAwake() bool {
+	beat := d.agentBeat()
+	return beat != 0 && mono.Now().Sub(beat) < host.LongestHold
+}
+
+func (d runDir) agentBeat() mono.Time {
 	watch, err := os.Open(d.path(watchFile))
 	if err != nil {
-		return false
+		return 0
 	}
 	defer watch.Close()
-	return mono.Now().Sub(readArmed(watch, armed{}).Beat) < host.LongestHold
+	return readArmed(watch, armed{}).Beat
+}
+
+// LastStep returns when the agent or the keeper last stepped, or zero. Only a step lets a start go.
+func LastStep(runBase string) mono.Time {
+	dir, err := runDirIn(runBase)
+	if err != nil {
+		return 0
+	}
+	last := dir.agentBeat()
+	if beat, _ := os.ReadFile(dir.path(keeperFile)); len(beat) >= wordSize {
+		last = max(last, mono.Time(binary.LittleEndian.Uint64(beat)))
+	}
+	return last
 }
 
 func (d runDir) hasKeeper() bool {

@@ -21,14 +21,12 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
 // DefaultSocket is where containerd listens for plugins.
 const DefaultSocket = api.DefaultSocketPath
-
-// queuedWithin is how soon after one start's release another must come to count as having waited behind it.
-const queuedWithin = 20 * time.Millisecond
 
 // Plugin holds pods' starts.
 type Plugin struct {
@@ -36,8 +34,8 @@ type Plugin struct {
 	Root   cgroup.Group // Of all cgroups.
 	Log    *slog.Logger
 
-	mu              sync.Mutex
-	since, released mono.Time // Of the last hold.
+	mu   sync.Mutex
+	last lastHold
 }
 
 // Run stays connected to the runtime, through its restarts, until ctx ends.
@@ -115,31 +113,29 @@ func (p *Plugin) StartContainer(_ context.Context, pod *api.PodSandbox, c *api.C
 	if p.isLent(pod, c) {
 		return p.startLent(pod, c)
 	}
-	p.hold(pod)
+	made, _ := proc.StartedAt(int(c.GetPid())) // Zero stands for unknown.
+	p.hold(pod, made)
 	return nil
 }
 
 // UpdateContainer implements [stub.UpdateContainerInterface]. It comes before a container's resize in place.
 func (p *Plugin) UpdateContainer(_ context.Context, pod *api.PodSandbox, c *api.Container, _ *api.LinuxResources) ([]*api.ContainerUpdate, error) {
 	if !p.isLent(pod, c) {
-		p.hold(pod)
+		p.hold(pod, 0)
 	}
 	return nil, nil
 }
 
-func (p *Plugin) hold(pod *api.PodSandbox) {
+func (p *Plugin) hold(pod *api.PodSandbox, made mono.Time) {
 	parent, name := pod.GetLinux().GetCgroupParent(), pod.GetNamespace()+"/"+pod.GetName()
 	if parent == "" { // Not a kubelet's.
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// The runtime tells of one start at a time. One that was in line may have been there since the line began.
-	if now := mono.Now(); now.Sub(p.released) > queuedWithin {
-		p.since = now
-	}
-	if err := linux.Hold(p.RunDir, linux.Start{Group: p.Root.Child(parent), Name: name, Since: p.since}); err != nil {
+	since := p.last.waitingSince(mono.Now(), made, linux.LastStep(p.RunDir))
+	if err := linux.Hold(p.RunDir, linux.Start{Group: p.Root.Child(parent), Name: name, Since: since}); err != nil {
 		go p.Log.Warn("a pod starts anyway", "pod", name, "cause", err) // A blocked log must not block a start.
 	}
-	p.released = mono.Now()
+	p.last = lastHold{since: since, released: mono.Now()}
 }

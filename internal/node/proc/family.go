@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"sublet.example/sublet/mono"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -22,7 +24,6 @@ type stat struct {
 
 func readStat(pid int) (stat, error) {
 	const parent, firstTime, afterTimes, birth = 1, 11, 15, 19 // Counted from the field after its name.
-	const clockTick = 10 * time.Millisecond
 	raw, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
 	if err != nil {
 		return stat{}, err
@@ -39,6 +40,18 @@ func readStat(pid int) (stat, error) {
 		s.cpu += time.Duration(ticks) * clockTick
 	}
 	return s, err
+}
+
+const clockTick = 10 * time.Millisecond
+
+// StartedAt returns when a process began, to a clock tick.
+func StartedAt(pid int) (mono.Time, error) {
+	s, err := readStat(pid)
+	if err != nil {
+		return 0, err
+	}
+	ticks, err := strconv.ParseInt(s.birth, 10, 64)
+	return mono.Time(time.Duration(ticks) * clockTick), err
 }
 
 // Family is a process and all that descend from it.

@@ -24,6 +24,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/scratch"
 )
 
 const (
@@ -192,7 +193,7 @@ func (s *Logs) Remove(id container.ID) {
 	if os.Rename(s.folder(id), doomed) != nil {
 		doomed = s.folder(id)
 	}
-	_ = os.RemoveAll(doomed) // The next agent tries again.
+	_ = scratch.Remove(doomed, func() bool { return false }) // The next agent tries again.
 }
 
 // AnyOpen reports whether some container may still write.

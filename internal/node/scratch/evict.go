@@ -199,7 +199,7 @@ func (g *Guard) holdings(users []User) (all []holding) {
 		dir := g.Disk.Path(u.ID)
 		held, ok := quotaUse(dir)
 		if !ok {
-			held, _ = measureTree(dir, u.Unnamed(), g.Bound) // Its bound is count enough.
+			held, _ = measureTree(dir, u.Unnamed(), g.Bound, func() {}) // Its bound is count enough. The services need the room, so it takes no rest.
 		}
 		all = append(all, holding{User: u, held: held, grown: held.minus(before.held[u.ID])})
 	}

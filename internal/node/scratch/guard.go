@@ -13,6 +13,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/chore"
 	"sublet.example/sublet/internal/node/proc"
 )
 
@@ -90,12 +91,18 @@ func (g *Guard) Check(free Room, users []User) {
 	if began := time.Now(); g.due(free, began) {
 		g.roomiest, g.fullest, g.countedAt = free, Room{}, began
 		now := count{free: free, held: map[container.ID]Room{}}
+		var rested time.Duration
+		rest := func() {
+			from := time.Now()
+			chore.Yield()
+			rested += time.Since(from)
+		}
 		for _, u := range users {
-			now.held[u.ID] = g.count(u)
+			now.held[u.ID] = g.count(u, rest)
 		}
 		now.at = time.Now()
 		g.counts.Store(&[2]count{now, g.settledCount()})
-		g.restUntil = began.Add(countShare * time.Since(began))
+		g.restUntil = began.Add(countShare * (time.Since(began) - rested))
 	}
 	last, err := g.Disk.faults.last() // After the count, so that one which filled the disk itself ends by that name.
 	for _, u := range users {
@@ -114,8 +121,8 @@ func (g *Guard) due(free Room, now time.Time) bool {
 	return !now.Before(g.restUntil) && (suspect || now.Sub(g.countedAt) >= countEvery)
 }
 
-func (g *Guard) count(u User) Room {
-	held, err := measureTree(g.Disk.Path(u.ID), u.Unnamed(), g.Bound)
+func (g *Guard) count(u User, rest func()) Room {
+	held, err := measureTree(g.Disk.Path(u.ID), u.Unnamed(), g.Bound, rest)
 	if err != nil {
 		u.Kill(container.End{Reason: container.OverDisk, Detail: container.Clip(err.Error())})
 	}
@@ -135,12 +142,13 @@ func Written(size, blocks int64) grant.Bytes {
 }
 
 // measureTree returns the disk space and the files beneath dir, on top of what is unnamed. It stops with an error once
-// either is past its bound.
-func measureTree(dir string, unnamed, bound grant.Bytes) (held Room, err error) {
+// either is past its bound. It calls rest before each file.
+func measureTree(dir string, unnamed, bound grant.Bytes, rest func()) (held Room, err error) {
 	held.Bytes = unnamed
 	written := unnamed
 	seen := map[proc.Inode]bool{} // A file may have several names, or be moved ahead of the count.
 	err = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		rest()
 		var info fs.FileInfo
 		if err == nil {
 			info, err = entry.Info()

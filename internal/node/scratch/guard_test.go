@@ -31,7 +31,7 @@ func TestAFileThatIsMovedDuringTheCountCountsOnce(t *testing.T) {
 		}
 	})
 	for i := 0; i < 2000 && err == nil; i++ {
-		_, err = measureTree(dir, 0, 6*grant.MiB)
+		_, err = measureTree(dir, 0, 6*grant.MiB, func() {})
 	}
 	done.Store(true)
 	if moving.Wait(); err != nil {

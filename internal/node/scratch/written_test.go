@@ -25,7 +25,7 @@ func TestRoomThatIsSetAsideAheadOfAWriterIsNotHeldAgainstIt(t *testing.T) {
 		if err := unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, int64(setAside)); err != nil {
 			t.Skip("this file system sets no room aside:", err)
 		}
-		if held, err := measureTree(dir, 0, bound); (err != nil) != over || held.Bytes < setAside {
+		if held, err := measureTree(dir, 0, bound, func() {}); (err != nil) != over || held.Bytes < setAside {
 			t.Errorf("with %v in all, it holds %v: %v", setAside, held.Bytes, err)
 		}
 	}

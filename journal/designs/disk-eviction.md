@@ -42,4 +42,14 @@ That left three ways to close the node for nothing:
 
 Not chosen: a hint of the extent size on each scratch folder. It turns XFS's preallocation off, but delayed allocation with it, for every task.
 
-**Tests.** `evict_test.go` and `quota_test.go` in `scratch`, and `TestATaskThatFillsADiskIsEvictedAloneAndItsNeighbourFinishes`. Those of quotas run on ext4 and XFS in the guest of `.ci/kernel`.
+**Three more ways to lose all of batch were closed later.**
+
+| Way | Fix |
+| --- | --- |
+| Looks were 100 ms apart, in which batch can write the whole reserve | The time to the next look is half of what the fastest writer would need to reach half of the reserve, down to 10 ms. With the default reserve that is 25 ms at the reserve. It costs nothing until a disk with containers is within 3 GiB of that |
+| The disk filled faster than the folders were walked | Batch gets the least CPU until the count is done. One long `write` still runs to its end on Linux 6.18 and later |
+| A victim's files stayed for 30 s, as while its checkpoint was saved | The node waits on, closed to new work. Once they are gone, a disk that is still short gets a new count and new victims |
+
+**Still open:** half of the reserve can go in one call, on XFS. Freeing what XFS has set aside (`XFS_IOC_FREE_EOFBLOCKS`) was not built: the next write sets it aside again, and a heartbeat in between has already noted a low disk.
+
+**Tests.** `TestTheFastestWriterIsSeenWhileItCanStillBeEvictedAlone`, `evict_test.go` and `quota_test.go` in `scratch`, and `TestATaskThatFillsADiskIsEvictedAloneAndItsNeighbourFinishes`. Those of quotas run on ext4 and XFS in the guest of `.ci/kernel`.

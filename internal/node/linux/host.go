@@ -217,6 +217,9 @@ func (h *Host) Sample(s *host.Sample) (err error) {
 
 // Enforce implements [host.Enforcer]. It also fails if nothing would protect the services should the agent stop.
 func (h *Host) Enforce(l host.Limits) error {
+	if h.driver.HaltingForDisk() {
+		l.CPU = 0
+	}
 	err := h.enforcer.Enforce(l)
 	h.letVictimsRun(&l)
 	h.gate.enforced(l)

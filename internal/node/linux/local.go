@@ -24,6 +24,7 @@ const (
 	// offFile, in the state folder, is the node's off switch. It holds across a boot.
 	offFile      = "off"
 	localEvery   = 500 * time.Millisecond
+	quickestLook = 10 * time.Millisecond
 	scratchEvery = time.Second
 	// fastestFill is how much batch may write in a second, which goes to the page cache and is counted at once.
 	fastestFill = 20 * grant.GiB
@@ -85,23 +86,31 @@ func ReadDisk(dir string) (scratch.Room, error) {
 	return disk, nil
 }
 
-// due reports whether to look again, so long after this look. A disk that batch could fill sooner than localEvery is
-// looked at in every step.
-func (s *localState) due(age time.Duration) bool {
-	ahead := (age + host.Step).Seconds()
-	return age >= localEvery || float64(s.disk.Bytes-s.floor.Disk) < float64(fastestFill)*ahead ||
-		float64(s.disk.Files-s.floor.leastFiles()) < fastestFiles*ahead
+// nextLook returns how long the disk may go unwatched. In that time batch can take only half of what is left above half of the reserve,
+// where all of it would have to go.
+func (s *localState) nextLook(reserve grant.Bytes) time.Duration {
+	bytes := float64(s.disk.Bytes-s.floor.Disk+reserve/2) / float64(fastestFill)
+	files := float64(s.disk.Files-(s.floor.leastFiles()+s.floor.Files)/2) / fastestFiles
+	return time.Duration(min(min(bytes, files)/2, localEvery.Seconds()) * float64(time.Second))
 }
 
 func (h *Host) keepCheckingLocal(ctx context.Context) {
-	var age time.Duration
 	h.background.Go(func() { tick.Every(ctx, host.Step, h.driver.DiskHeartbeat) }) // Apart, since the rest may hang with the disk.
-	tick.Every(ctx, host.Step, func() {
-		if age += host.Step; h.local.Load().due(age) {
-			age = 0
-			h.checkLocal()
+	for halting := false; ; {
+		state, soonest := h.local.Load(), host.Step
+		if state.closed == "" && h.driver.MayWrite() {
+			soonest = quickestLook
 		}
-	})
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(tick.Within(max(soonest, state.nextLook(h.cfg.DiskReserve)))):
+		}
+		if h.checkLocal(); halting != h.driver.HaltingForDisk() {
+			halting = !halting
+			h.nudge()
+		}
+	}
 }
 
 // SameDisk reports whether two folders are, or would be made, on one file system.

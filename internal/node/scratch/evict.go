@@ -21,7 +21,7 @@ import (
 const (
 	// walkWait is how long a look at the disk waits for a count that walks folders, which then goes on in the background.
 	walkWait = 20 * time.Millisecond
-	// evictWithin is how long the count, the kills and the removal of the victims' files may take.
+	// evictWithin is how long the count may take, and how long after it the victims' room is expected back.
 	evictWithin = 30 * time.Second
 	// settleTime is how old a count must be to be surely from before a shortage.
 	settleTime = 2 * time.Second
@@ -66,6 +66,7 @@ type eviction struct {
 	// As of the last kill: what the disk lacked, and what each of the survivors held.
 	lacked    Room
 	survivors map[container.ID]Room
+	victims   []container.ID
 }
 
 // census is what all containers have on the disk.
@@ -90,6 +91,10 @@ func (g *Guard) Evict(now Reading, users func() []User) (underWay bool) {
 	fell := g.lastFree.minus(now.Free)
 	g.lastFree = now.Free
 	lacks := now.lacks()
+	defer func() {
+		counting := g.eviction != nil && g.eviction.count.Outstanding()
+		g.halting.Store(counting && (g.halting.Load() || fell.over(now.Slack.div(64))))
+	}()
 	if !lacks.over(Room{}) {
 		// A victim's death alone may end the shortage. Its next try must still wait for the margin that its files will free.
 		if !lacks.plus(now.margin()).over(Room{}) {
@@ -99,17 +104,32 @@ func (g *Guard) Evict(now Reading, users func() []User) (underWay bool) {
 		g.evicting.Store(time.Now().Before(g.clearedBy))
 		return false
 	}
+	if e := g.eviction; e != nil && len(e.victims) > 0 && time.Since(e.began) >= evictWithin {
+		// A checkpoint may be slow to save, and to kill the others would not hasten it. If the files are gone, others must go too.
+		if e.began = time.Now(); !g.anyRemains(e.victims, users()) {
+			g.eviction = nil
+		}
+	}
 	if g.eviction == nil {
 		g.eviction = &eviction{began: time.Now()}
 	}
 	g.evicting.Store(true) // Before any kill, so that a victim's next try is not let in beside its files.
-	if !lacks.over(now.Slack) && time.Since(g.eviction.began) < evictWithin && g.advance(now, fell, users) {
+	if !lacks.over(now.Slack) && time.Since(g.eviction.began) < evictWithin && g.advance(now, users) {
 		return true
 	}
 	g.eviction, g.clearedBy = nil, time.Time{}
 	g.evicting.Store(false)
 	return false
 }
+
+func (g *Guard) anyRemains(victims []container.ID, users []User) bool {
+	return slices.ContainsFunc(victims, func(id container.ID) bool {
+		return exists(g.Disk.Path(id)) || slices.ContainsFunc(users, func(u User) bool { return u.ID == id })
+	})
+}
+
+// Halting reports whether batch should get no CPU just now, since it fills the disk while its files are being counted. Any goroutine may call it.
+func (g *Guard) Halting() bool { return g.halting.Load() }
 
 // Evicting says why the node should start no container just now, or is empty. Any goroutine may call it.
 func (g *Guard) Evicting() string {
@@ -120,14 +140,14 @@ func (g *Guard) Evicting() string {
 }
 
 // advance counts and kills if that is due, and reports whether the rest of batch may stay until the next look.
-func (g *Guard) advance(now Reading, fell Room, users func() []User) bool {
+func (g *Guard) advance(now Reading, users func() []User) bool {
 	e, lacks := g.eviction, now.lacks()
 	if e.survivors != nil && !lacks.minus(e.lacked).over(now.Slack.div(8)) {
 		return true
 	}
 	counted, done := g.takeCensus(now, users())
-	if !done { // The next look may find as much again gone.
-		return e.survivors != nil || !lacks.plus(fell).over(now.Slack)
+	if !done {
+		return true
 	}
 	all := counted.all
 	var victims []holding
@@ -154,6 +174,7 @@ func (g *Guard) advance(now Reading, fell Room, users func() []User) bool {
 	}
 	for _, v := range victims {
 		delete(e.survivors, v.ID)
+		e.victims = append(e.victims, v.ID)
 		g.clearedBy = e.began.Add(evictWithin)
 		v.Kill(container.End{
 			Reason: container.NodeFault, Cause: v.cause,

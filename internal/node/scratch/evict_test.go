@@ -168,16 +168,10 @@ func TestAllOfBatchGoesUnlessAnEvictionWillDoInTime(t *testing.T) {
 			s.service = 1000
 			s.expect(t, false, "filler", "filler")
 		},
-		"those are never removed": func(t *testing.T, s *shortage) {
-			s.held["filler"] = 8100
-			s.expect(t, true, "filler", "filler")
+		"the count never ends": func(t *testing.T, s *shortage) {
+			s.slow, s.held["filler"] = 2*evictWithin, 8100
+			s.expect(t, true, "")
 			time.Sleep(evictWithin)
-			s.expect(t, false, "filler", "filler")
-		},
-		"the count is slow, and the disk fills fast": func(t *testing.T, s *shortage) {
-			s.slow, s.held["filler"] = time.Second, 7500
-			s.expect(t, false, "")
-			s.held["filler"] += 800
 			s.expect(t, false, "")
 		},
 	} {
@@ -185,7 +179,37 @@ func TestAllOfBatchGoesUnlessAnEvictionWillDoInTime(t *testing.T) {
 	}
 }
 
-// By then the disk may refuse a write before the next heartbeat, so no container can be vouched for.
+func TestANeighbourOutlivesAVictimWhoseFilesAreSlowToGo(t *testing.T) {
+	inShortage(t, map[container.ID]grant.Bytes{"neighbour": 0, "holder": 500}, func(t *testing.T, s *shortage) {
+		s.held["filler"] = 7600
+		for range 3 {
+			s.expect(t, true, "filler", "filler")
+			time.Sleep(evictWithin)
+		}
+		delete(s.held, "filler")
+		s.service = 7600 // It has taken the room meanwhile.
+		s.expect(t, true, "filler", "filler", "holder")
+	})
+}
+
+func TestBatchIsHaltedAndNotKilledWhileItFillsADiskFasterThanItIsCounted(t *testing.T) {
+	inShortage(t, map[container.ID]grant.Bytes{"neighbour": 0}, func(t *testing.T, s *shortage) {
+		s.slow, s.held["filler"] = time.Second, 7500
+		s.expect(t, false, "")
+		s.held["filler"] += 800
+		for range 2 {
+			if s.expect(t, true, ""); !s.Halting() {
+				t.Error("batch writes on")
+			}
+		}
+		time.Sleep(time.Second)
+		if s.expect(t, true, "filler", "filler"); s.Halting() {
+			t.Error("the neighbour stays halted")
+		}
+	})
+}
+
+// XFS can set that much aside for a growing file in one call. By then the disk may refuse a write before the next heartbeat, so no container can be vouched for.
 func TestANeighbourOutlivesAFillerThatTakesHalfOfTheReserveBetweenTwoLooks(t *testing.T) {
 	inShortage(t, map[container.ID]grant.Bytes{"neighbour": 0}, func(t *testing.T, s *shortage) {
 		s.held["filler"] = 9100

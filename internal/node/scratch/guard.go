@@ -59,6 +59,7 @@ type Guard struct {
 
 	counts   atomic.Pointer[[2]count] // The last, and the last that had settled by then.
 	evicting atomic.Bool
+	halting  atomic.Bool
 
 	// Only Evict touches these.
 	lastFree  Room

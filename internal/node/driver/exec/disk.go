@@ -91,8 +91,14 @@ func (d *Driver) EvictForDisk(now scratch.Reading) (underWay bool) {
 	return d.scratch.Evict(now, d.scratchUsers)
 }
 
+// HaltingForDisk is [scratch.Guard.Halting].
+func (d *Driver) HaltingForDisk() bool { return d.scratch.Halting() }
+
+// MayWrite reports whether there is a container that could fill the disk. Any goroutine may call it.
+func (d *Driver) MayWrite() bool { return d.logs.AnyOpen() }
+
 // DiskHeartbeat is [scratch.Disk.Step].
-func (d *Driver) DiskHeartbeat() { d.disk.Step(d.logs.AnyOpen()) }
+func (d *Driver) DiskHeartbeat() { d.disk.Step(d.MayWrite()) }
 
 // DiskHung says why no container can finish, or is empty. Any goroutine may call it.
 func (d *Driver) DiskHung() string { return d.disk.Stalled(scratch.HungAfter) }

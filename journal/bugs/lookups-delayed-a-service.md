@@ -21,9 +21,10 @@ processes it was 130, 915 and 1,741 ms. The slowest had only 81 MiB to drop, and
 
 **Cost.** Such a container loses its file cache at each drop, and on v2 at its end. The agent does the dropping, which took about a third of a core for this task.
 
-**Not bounded.** Up to 8 MiB for each running container, and 16 MiB for each that has ended. Anything on v2 before Linux 5.19, which has no `memory.reclaim`. One thread drops a container's
+**Not bounded.** Up to 8 MiB for each running container, and 16 MiB for each that has ended. One thread drops a container's
 names, here three times as fast as one thread made them, and it kept up with three. Many more may get ahead. None of these was tried.
 
-**Still open: `names-stay-on-older-kernels`.** Lowering `memory.high` for a moment would drop them there too. But an agent that died just then would leave the container throttled, and no such kernel was at hand to try it.
+**Cgroup v2 before Linux 5.19** has no `memory.reclaim`, and at first dropped nothing. It now lowers `memory.high` by 16 MiB for the length of one call, which reclaims the same and can't kill. An agent that dies just then
+leaves the container slowed when it grows, until the next agent adopts it and lifts that limit. No such kernel was at hand: the test shows a real group of Linux 6.1 through a folder that lacks the file.
 
-**Tests.** Expected to fail, on a folder that stands for such a group: `TestNamesAreDroppedOnAnOlderCgroupV2`. Passing: `TestNamesThatARunningContainerLookedUpAreDropped`, `TestBatchKeepsManyNamesOnlyWhereNoServiceCanClaimTheirRoom`.
+**Tests.** `TestNamesAreDroppedOnAnOlderCgroupV2`, `TestTheLimitOfADropThatWasCutShortIsLifted`, `TestNamesThatARunningContainerLookedUpAreDropped`, `TestBatchKeepsManyNamesOnlyWhereNoServiceCanClaimTheirRoom`.

@@ -14,15 +14,55 @@ import (
 )
 
 // DropNames drops the names and inodes that the kernel keeps for g, until they take at most so much or stop says so. Some of its
-// file cache goes with them. It sets no limit, so nothing can be killed for it. It reports whether trying again is of no use.
+// file cache goes with them. It sets no hard limit, so nothing can be killed for it. It reports whether trying again is of no use.
 func (g Group) DropNames(most grant.Bytes, stop func() bool) (stuck bool) {
-	const progress = 4 * grant.MiB
+	if g.V2 && !g.canReclaim() {
+		return g.dropNames(most, stop, g.reclaimByHigh)
+	}
 	var reclaim file
-	before, err := g.names()
-	if err != nil || before <= most || reclaim.openFor(unix.O_WRONLY, g.path(Memory, "memory.force_empty", "memory.reclaim")) != nil {
+	if reclaim.openFor(unix.O_WRONLY, g.path(Memory, "memory.force_empty", "memory.reclaim")) != nil {
 		return true
 	}
 	defer reclaim.close()
+	return g.dropNames(most, stop, func() error { _, err := unix.Write(reclaim.fd, []byte(itoa(int64(reclaimAtOnce)))); return err })
+}
+
+const reclaimAtOnce = 16 * grant.MiB
+
+var errLittleReclaimed = errors.New("the kernel reclaimed less than was asked")
+
+// canReclaim reports whether a v2 group has memory.reclaim, which came with Linux 5.19.
+func (g Group) canReclaim() bool {
+	return unix.Access(g.path(Memory, "", "memory.reclaim"), unix.F_OK) == nil
+}
+
+// reclaimByHigh does what memory.reclaim would, by lowering memory.high for the length of one call.
+func (g Group) reclaimByHigh() error {
+	var before, after int64
+	charged := g.path(Memory, "", "memory.current")
+	if err := readNumbers(charged, &before); err != nil {
+		return err
+	}
+	err := errors.Join(g.SetMemoryHigh(max(0, grant.Bytes(before)-reclaimAtOnce)), readNumbers(charged, &after), g.SetMemoryHigh(NoHigh))
+	if err == nil && grant.Bytes(before-after) < reclaimAtOnce/2 {
+		return errLittleReclaimed
+	}
+	return err
+}
+
+// UndoCutDrop lifts the limit that DropNames leaves on an older kernel, if its caller dies in the middle.
+func (g Group) UndoCutDrop() {
+	if g.V2 && !g.canReclaim() {
+		_ = g.SetMemoryHigh(NoHigh) // The group may have gone.
+	}
+}
+
+func (g Group) dropNames(most grant.Bytes, stop func() bool, reclaim func() error) (stuck bool) {
+	const progress = 4 * grant.MiB
+	before, err := g.names()
+	if err != nil || before <= most {
+		return true
+	}
 	done := func() bool {
 		left, err := g.names()
 		return err != nil || left <= most || stop()
@@ -30,7 +70,7 @@ func (g Group) DropNames(most grant.Bytes, stop func() bool) (stuck bool) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	for again := true; again && !done(); {
-		err := interruptWhen(done, func() error { _, err := unix.Write(reclaim.fd, []byte("16M")); return err })
+		err := interruptWhen(done, reclaim)
 		again = errors.Is(err, unix.EINTR) || g.V2 && err == nil // v1 ignores the amount, and returns once nothing more can go.
 	}
 	left, err := g.names()

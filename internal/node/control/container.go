@@ -197,6 +197,7 @@ func (c *Container) SetPreparing(preparing bool) {
 
 // openMeter starts the readings, and opens the quota. Without them the container counts at its request until it is Gone.
 func (c *Container) openMeter() error {
+	c.Group.UndoCutDrop()
 	meter, meterErr := c.Group.Meter()
 	quota, quotaErr := c.Group.OpenQuota()
 	err := cmp.Or(meterErr, quotaErr)

@@ -1,19 +1,26 @@
-# Throttled batch holds up a service behind a lock of the kernel's
+# Throttled batch held up a service behind a lock of the kernel's
 
-**Found by** the audit under QEMU, where services stood still for 6.7 s behind ext4's journal. **It is still open**, on kernels before 6.18.
+**Found by** the audit under QEMU, where services stood still for 6.7 s behind ext4's journal.
 
-**Cause.** There a quota stops a thread wherever it is, also with a lock. While the services are busy, batch has a hundredth of a core, so a lock is held a hundred times as long.
-A test now shows that with the lock of one file. On Linux 6.1 its waiter is through within 2 s while batch has a core, and is not under the least quota. On 6.18 the same wait ended in time in ten tries of ten.
+**Cause.** Before Linux 6.18 a quota stops a thread wherever it is, also with a lock. While the services are busy, batch has a hundredth of a core, so a lock is held a hundred times as long.
 
-| Option | Why not |
+**Fix.** On such a kernel, the node does without its small quotas while a service's thread is stuck. Whenever batch has under a core, or a container is paused, agent or keeper reads the state of the services' threads beside its steps.
+One that is in the same uninterruptible wait at three looks, by its count of sleeps, is stuck. Batch then gets a core or half of the idle ones, at idle priority, and pauses and turns are lifted. A paused container that grows by 16 MiB is held again.
+A wait that outlasts 5 s of that is not batch's doing, and no longer counts.
+
+On an emulated Linux 6.1, a service that needs the lock of a file that batch writes was through in 0.32 to 0.47 s in 29 tries, and at once in one.
+
+| Also considered | Why not |
 | --- | --- |
-| Idle priority alone, with no quota | A thread that a busy service has pushed off its core holds the lock just the same, and the grant is not enforced |
+| No quota at all on those kernels | Nothing would enforce the grant, the breaker, a pause, a turn or a pod's CPU limit. Idle priority alone left a service over its target for 6 to 9 s after a step to 85%, on a newer kernel |
 | The freezer, which stops a thread only where it holds no lock | It cuts system calls short, which [gave wrong results](../designs/cheap-memory.md#holding-a-container-at-a-line) |
-| Lifting the quota while a service sleeps uninterruptibly | Nothing says who holds the lock, and a busy service that reads a disk always looks so |
+| Lifting the quota whenever a service sleeps uninterruptibly | A busy service that reads a disk always looks so. The count of sleeps tells that from one long wait |
 | Starting the launcher outside the quota | It covers starts only. A task's own writes join the journal too |
 
-None of these was built. With `state-dir` on a file system of its own, batch shares no journal with the services.
+**Cost.** On those kernels, up to 400 reads of `/proc` a second for each core while batch is squeezed, or 1.6% of the CPU. Batch is over its grant while a thread is stuck, also if a slow disk is the cause.
 
-The agent's and the keeper's own stalls are in [another entry](../designs/stalls.md). The untraced misses of the 2 s on real kernels were not traced further: no record of them has stacks.
+**Limits.** A service with over 400 threads for each of the node's cores is seen a second late, if only one of them waits. One that meets such a lock again and again loses 0.4 s each time. The audit's case was not run again.
 
-**Test.** Expected to fail before 6.18: `TestSqueezedBatchHoldsUpNobodyBehindALockOfTheKernels`.
+The agent's and the keeper's own stalls are in [another entry](../designs/stalls.md).
+
+**Tests.** `TestSqueezedBatchHoldsUpNobodyBehindALockOfTheKernels`, in the guests, and `TestAThreadIsStuckOnlyInOneLongWaitAndNotForEver`.

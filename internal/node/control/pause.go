@@ -4,6 +4,7 @@ package control
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -43,6 +44,7 @@ type pause struct {
 	below grant.Bytes       // Its memory when it was last under its High.
 	from  grant.Bytes       // Its memory when it was paused.
 	want  bool              // Apart from any turn that it sits out.
+	loose bool              // See [Table.Loosen].
 	held  bool              // The quota was last seen in force.
 
 	allowance allowance // Only the Table's goroutine uses it.
@@ -78,6 +80,9 @@ func (t *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 		if c.state.Phase < host.Dying && c.meter != nil && c.begun {
 			headroom = min(headroom, c.judgeLocked())
 			c.pause.want = c.overLimitLocked(now) || c.state.Paused || pauseAll || c.standing.swollen
+			if c.pause.loose = t.loose && c.leastLocked() != drip; c.pause.loose && c.state.Paused {
+				headroom = min(headroom, mostLeaked)
+			}
 			c.keepHeldLocked(c.pause.want || c.standing.out, unsure)
 			c.keepSweepingLocked(t.sweepers[c.Parent.String()], now, c.limits.Collapse && !pauseAll && (c.state.Paused || !squeezed))
 		} else if c.state.Phase == host.Live && c.limits.High > 0 { // It is about to start.
@@ -91,6 +96,19 @@ func (t *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 		}
 	}
 	return headroom
+}
+
+// Loosen has Bound lift the quotas of containers that are paused or sit out, so that they let go of the kernel's locks. One that
+// has grown by mostLeaked since it was paused is held all the same.
+func (t *Table) Loosen(loose bool) { t.loose = loose }
+
+// HoldsAny reports whether some container is paused, or sits out a turn.
+func (t *Table) HoldsAny() bool {
+	return slices.ContainsFunc(t.containers, func(c *Container) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.pause.held
+	})
 }
 
 // judgeLocked decides whether the container is paused, and returns how much it may grow before it must be looked at again.
@@ -112,6 +130,7 @@ func (c *Container) judgeLocked() (headroom grant.Bytes) {
 // keepHeldLocked puts the quota on or off. It drops errors: the next step tries again, and the group may have just gone.
 func (c *Container) keepHeldLocked(want, unsure bool) {
 	p := &c.pause
+	want = want && !p.loose
 	if p.quota == nil || !want && !p.held && !unsure {
 		return
 	}
@@ -138,6 +157,7 @@ func (c *Container) leastLocked() cgroup.Quota {
 func (c *Container) hold(want bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.pause.loose = false
 	c.keepHeldLocked(want, true)
 }
 

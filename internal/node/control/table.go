@@ -27,6 +27,7 @@ type Table struct {
 	byID       map[container.ID]*Container
 	list       []host.Container // The same order as containers, as of the last call of Containers.
 	turns      turns
+	loose      bool // See Loosen.
 
 	savingDenials  offload.Call[any]
 	denialsSavedAt mono.Time

@@ -24,6 +24,7 @@ type enforcer struct {
 	gauge    *gauge
 	throttle *throttle
 	crowding crowding
+	stuck    stuckWatch
 	memory   memoryCap
 	cache    cacheCap
 	dying    *cgroup.Limiter // Of the group that victims die in.
@@ -171,9 +172,11 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	}
 	_, victimsErr := e.dying.KeepPriority(victims)
 	lifted := e.table.Hurry(now, l.Hurry)
+	heldUp := lifted == 0 && e.mayHoldUpService(now)
+	e.table.Loosen(heldUp)
 	headroom := e.table.Bound(now, &l, lifted > 0)
 	claim, dying := e.table.Claim()
-	cpuErr := e.limitCPU(now, l.CPU, l.OwedSince, lifted, claim > 0)
+	cpuErr := e.limitCPU(now, l.CPU, l.OwedSince, lifted, claim > 0, heldUp)
 	trimmed := e.trimmed(l.Cache, last.batch)
 	cacheErr := e.cache.follow(e.memory.group, e.memory.limiter, trimmed, &last.batch)
 	e.table.TrimNames(l.Names)

@@ -11,29 +11,19 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
-// throttlesInsideCalls reports whether a quota stops a thread wherever it is, as it does before Linux 6.18.
-func throttlesInsideCalls(t *testing.T) bool {
-	var name unix.Utsname
-	var major, minor int
-	_ = unix.Uname(&name) // Then it does not parse.
-	if _, err := fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor); err != nil {
-		t.Fatal(err)
-	}
-	return major < 6 || major == 6 && minor < 18
-}
-
-// A write holds its file's lock, which stands here for a journal's. The test is the service that needs it.
+// A write holds its file's lock, which stands here for a journal's.
 func TestSqueezedBatchHoldsUpNobodyBehindALockOfTheKernels(t *testing.T) {
-	if !throttlesInsideCalls(t) {
+	if !linux.ThrottlesInsideCalls() {
 		t.Skip("this kernel lets a throttled thread finish its call")
 	}
 	n := newNode(t, 1)
-	r := open(t, n)
+	r := open(t, n, linux.Rule{Cgroup: "web*", Request: grant.Resources{CPU: grant.Core, Memory: 64 * grant.MiB}})
 	block := 128 * grant.MiB // With a core to itself, it is written well within the 2 s.
 	if os.Getenv("SUBLET_TEST_EMULATED") != "" {
 		block = 16 * grant.MiB
@@ -49,24 +39,33 @@ func TestSqueezedBatchHoldsUpNobodyBehindALockOfTheKernels(t *testing.T) {
 		return data != nil
 	})
 	defer data.Close()
+	web := n.Service("web", fmt.Sprintf("poke=/proc/%d/fd/%d", os.Getpid(), data.Fd()), "say")
+	web.Heard()
+	pids, err := web.Group.Processes()
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.until("the service is found", func() bool { return len(r.sample.Services) == 1 })
 	size := func() int64 { end, _ := data.Stat(); return end.Size() }
-	waitUnder := func(limit grant.MilliCPU) error {
+	waitUnder := func(limit grant.MilliCPU) time.Duration {
 		defer r.with(func() { r.limits.CPU = grant.Core })
 		linuxtest.Eventually(t, "a write has begun", func() bool { return size() > 1 && size() < int64(block/2) })
 		r.with(func() { r.limits.CPU = limit; r.stepLocked() })
-		wrote := make(chan error, 1)
-		go func() { _, err := data.WriteAt([]byte{0}, 0); wrote <- err }()
-		select {
-		case err := <-wrote:
-			return err
-		case <-time.After(envelope.Restore):
-			return fmt.Errorf("it waited over %v for the lock", envelope.Restore)
+		if err := unix.Kill(pids[0], unix.SIGUSR1); err != nil {
+			t.Fatal(err)
+		}
+		waited, err := time.ParseDuration(web.Heard())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return waited
+	}
+	linuxtest.Eventually(t, "the lock is free in time while batch has a core", func() bool { return waitUnder(grant.Core) < envelope.Restore })
+	for range 30 { // The write may end before the quota binds.
+		if waited := waitUnder(0); waited > envelope.Restore {
+			t.Fatalf("the service waited %v for the lock", waited)
 		}
 	}
-	linuxtest.Eventually(t, "the lock is free in time while batch has a core", func() bool { return waitUnder(grant.Core) == nil })
-	var broken error
-	for try := 0; try < 30 && broken == nil; try++ { // The write may end before the quota binds.
-		broken = waitUnder(0)
-	}
-	knownbug.MayShow(t, "throttled-batch-holds-locks", "^it waited", broken)
+	r.with(func() { r.limits.CPU = 0 })
+	r.until("batch is squeezed again", func() bool { limits, _ := n.Batch().Limits(); return limits.CPU == cgroup.LeastCPU })
 }

@@ -31,7 +31,8 @@ const (
 )
 
 // limitCPU holds batch to its limit. lifted counts the hurried victims that are dying inside batch; all else there is paused.
-func (e *enforcer) limitCPU(now mono.Time, limit grant.MilliCPU, owedSince mono.Time, lifted int, occupied bool) error {
+// heldUp says that a service may be waiting for a lock that batch holds.
+func (e *enforcer) limitCPU(now mono.Time, limit grant.MilliCPU, owedSince mono.Time, lifted int, occupied, heldUp bool) error {
 	c, capacity := &e.crowding, e.gauge.capacity.CPU
 	c.watch(&e.gauge.last, capacity.Cores(), e.throttle.limit, e.gauge.services.strained())
 	e.forChores.Store(int64(c.forChores(now)))
@@ -46,6 +47,8 @@ func (e *enforcer) limitCPU(now mono.Time, limit grant.MilliCPU, owedSince mono.
 	switch {
 	case lifted > 0:
 		limit, priority = min(capacity, grant.MilliCPU(lifted)*grant.Core), cgroup.Highest
+	case heldUp:
+		limit, priority = min(capacity, max(limit, grant.MilliCPU(max(1, (c.capacity-c.rest)/2))*grant.Core)), cgroup.Idle
 	// A batch process may hold a lock of the kernel's that starts, moves and removals of cgroups wait for, anywhere on the
 	// machine. On a full one, at idle priority, it keeps it for seconds.
 	case occupied && limit < harmless:

@@ -54,6 +54,18 @@ func ReadStatus(thread int) (status Status, there bool) {
 	return status, true
 }
 
+// BlockedWait reports whether a thread is [Blocked]. If so, it returns how often the thread has gone to sleep, which tells one wait from the next.
+func BlockedWait(thread int) (sleeps uint64, blocked bool) {
+	if status, _ := ReadStatus(thread); status.State != Blocked {
+		return 0, false
+	}
+	text, _ := os.ReadFile("/proc/" + strconv.Itoa(thread) + "/status") // Then nothing parses.
+	_, count, _ := bytes.Cut(text, []byte("\nvoluntary_ctxt_switches:\t"))
+	count, _, _ = bytes.Cut(count, []byte("\n"))
+	sleeps, err := strconv.ParseUint(string(count), 10, 64)
+	return sleeps, err == nil
+}
+
 // IsGone reports whether an error means that a process, or a file of it, is no longer there.
 func IsGone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) }
 

@@ -50,6 +50,7 @@ import (
 //	say=TEXT    print a line
 //	await=FILE  wait until the file is there
 //	append=FILE add a line to the file
+//	poke=FILE   from now on, at each SIGUSR1, write its first byte and print how long that took
 //	deaf        ignore SIGTERM
 //	polite      exit 0 on SIGTERM
 //	exit=CODE
@@ -104,6 +105,8 @@ func do(verb, value string) error {
 			_, err = f.WriteString("ran\n")
 		}
 		return err
+	case "poke":
+		return poke(value)
 	case "deaf":
 		signal.Ignore(unix.SIGTERM)
 	case "polite":
@@ -305,6 +308,23 @@ func epoll() error {
 		_ = unix.PthreadSigmask(unix.SIG_BLOCK, &all, nil) // Or the runtime's own signals would end the wait.
 		_, err := unix.EpollWait(fd, make([]unix.EpollEvent, 1), -1)
 		fmt.Println("epoll_wait:", err)
+	}()
+	return err
+}
+
+func poke(path string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	asked := make(chan os.Signal, 1)
+	signal.Notify(asked, unix.SIGUSR1)
+	go func() {
+		for range asked {
+			began := time.Now()
+			if _, err := f.WriteAt([]byte{0}, 0); err != nil {
+				fmt.Println(err)
+			} else {
+				fmt.Println(time.Since(began))
+			}
+		}
 	}()
 	return err
 }

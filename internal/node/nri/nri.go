@@ -33,6 +33,7 @@ type Plugin struct {
 	RunDir string
 	Root   cgroup.Group // Of all cgroups.
 	Log    *slog.Logger
+	socket string // The runtime's.
 
 	mu   sync.Mutex
 	last lastHold
@@ -40,6 +41,7 @@ type Plugin struct {
 
 // Run stays connected to the runtime, through its restarts, until ctx ends.
 func (p *Plugin) Run(ctx context.Context, socket string) {
+	p.socket = socket
 	var said string
 	for ctx.Err() == nil {
 		if err := p.serve(ctx, socket); err == nil {

@@ -239,9 +239,9 @@ func TestADeletionWaitsForTheLastSaveAndLeavesNothing(t *testing.T) {
 			}
 		}
 		go func() { saved <- last.save(t, s) }()
-		before, unread := s.HasCheckpoint(t.Context(), "task")
-		check(t, unread, s.DeleteCheckpoint(t.Context(), "task"), <-saved)
-		after, err := s.HasCheckpoint(t.Context(), "task")
+		before, _, unread := s.HasCheckpoint(t.Context(), "default", "task")
+		check(t, unread, s.DeleteCheckpoint(t.Context(), "default", "task"), <-saved)
+		after, _, err := s.HasCheckpoint(t.Context(), "default", "task")
 		if left := m.checkpoints(); !before || after || err != nil || len(left) > 0 {
 			t.Errorf("it was found before: %v, and after: %v, %v; the store has %v", before, after, err, left)
 		}
@@ -255,7 +255,7 @@ func TestABeatThatArrivesAfterADeletionLeavesNothing(t *testing.T) {
 	m.read = func(name string) {
 		if _, saved := m.objects.Load(last.object(kindArchive)); saved && name == idName {
 			m.read = nil
-			check(t, s.DeleteCheckpoint(t.Context(), "task"), s.putPulse(t.Context(), last.Attempt))
+			check(t, s.DeleteCheckpoint(t.Context(), "default", "task"), s.putPulse(t.Context(), last.Attempt))
 		}
 	}
 	if check(t, last.save(t, s)); len(m.checkpoints()) > 0 {
@@ -271,7 +271,7 @@ func TestANodeThatComesBackStoresNothingForATaskThatWasDeleted(t *testing.T) {
 			lost := begin(t, s, "lost")
 			forget := func() {
 				lost.lapsed.Store(true)
-				check(t, s.DeleteCheckpoint(t.Context(), "task"))
+				check(t, s.DeleteCheckpoint(t.Context(), "default", "task"))
 			}
 			m.midway = func(name string) {
 				if name == lost.object(kindArchive) {

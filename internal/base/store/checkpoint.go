@@ -21,8 +21,10 @@ import (
 
 // Attempt is one container's use of a checkpoint.
 type Attempt struct {
-	Key string
-	ID  container.ID
+	// Pool is the one whose key it is. It is empty for a container that an agent of 0.2.0 started.
+	Pool string
+	Key  string
+	ID   container.ID
 	// Generation is what its restore gave. It is zero for a container that an agent of 0.3.0 started.
 	Generation Generation
 	// Lapsed reports whether its lease has run out at any time, so that its task may have gone on elsewhere unknown to this node.
@@ -60,7 +62,7 @@ type Restored struct {
 // ReleaseCheckpoint or a DiscardCheckpoint, and may start the container only if its lease has still not lapsed: that is what
 // makes the order of generations the order in which attempts ran.
 func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, after container.ID, to Folder) (none Restored, _ error) {
-	all, abandoned, err := s.awaitSaves(ctx, a, after)
+	all, abandoned, err := s.awaitSaves(ctx, a.scope(), a.ID, after)
 	if err != nil {
 		return none, err
 	}
@@ -71,6 +73,9 @@ func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, after containe
 	a.Generation = Generation(max(1, time.Now().UnixMicro()))
 	if len(all) > 0 {
 		a.Generation = max(a.Generation, all[len(all)-1].generation+1)
+	}
+	if err := s.putPool(ctx, a); err != nil {
+		return none, err
 	}
 	found := true
 	if newest := all.newest(kindArchive); newest.name != "" {
@@ -139,7 +144,7 @@ func (s *Store) SaveCheckpoint(ctx context.Context, a Attempt, dir string, limit
 
 // prune follows a save. It returns only ErrSuperseded: the save itself is done, and what stays goes with the next one, or with the task.
 func (s *Store) prune(ctx context.Context, a Attempt) error {
-	all, err := s.listSaves(ctx, a.Key)
+	all, _, err := s.listSaves(ctx, a.scope())
 	if err != nil {
 		return nil //nolint:nilerr // See above.
 	}
@@ -210,18 +215,29 @@ func (s *Store) DiscardCheckpoint(ctx context.Context, a Attempt) error {
 	if err := s.stillPending(ctx, a); err != nil {
 		return err
 	}
-	all, err := s.listSaves(ctx, a.Key)
+	all, shared, err := s.listSaves(ctx, a.scope())
 	if err != nil {
 		return err
 	}
-	return s.deleteSaves(ctx, a.Key, slices.Concat([]string{legacyArchive(a.Key)}, all.before(a.Generation+1)))
+	names := all.before(a.Generation + 1)
+	if !shared {
+		names = slices.Insert(names, 0, legacyArchive(a.Key))
+	}
+	return s.deleteSaves(ctx, a.Key, names)
 }
 
 // DeleteCheckpoint removes all that the store has of a task that will not run again, once any save that is under way is over.
-func (s *Store) DeleteCheckpoint(ctx context.Context, key string) error {
-	all, _, err := s.awaitSaves(ctx, Attempt{Key: key}, "")
+// A broker of 0.4.0 names no pool, which stands for all.
+func (s *Store) DeleteCheckpoint(ctx context.Context, pool, key string) error {
+	if _, _, err := s.awaitSaves(ctx, deletable(pool, key), "", ""); err != nil {
+		return err
+	}
+	all, shared, err := s.listSaves(ctx, deletable(pool, key))
 	if err != nil {
 		return err
+	}
+	if shared {
+		return s.deleteSaves(ctx, key, all.before(math.MaxUint64))
 	}
 	if err := s.deleteLegacyDrafts(ctx, key); err != nil {
 		return err
@@ -241,15 +257,15 @@ func (s *Store) deleteSaves(ctx context.Context, key string, names []string) err
 	return nil
 }
 
-// HasCheckpoint reports whether DeleteCheckpoint has anything left to remove. It only reads.
-func (s *Store) HasCheckpoint(ctx context.Context, key string) (bool, error) {
-	if all, err := s.listSaves(ctx, key); err != nil || len(all) > 0 {
-		return len(all) > 0, err
+// HasCheckpoint reports whether DeleteCheckpoint has anything left to remove, and whether it must leave another pool's. It only reads.
+func (s *Store) HasCheckpoint(ctx context.Context, pool, key string) (has, shared bool, _ error) {
+	if all, shared, err := s.listSaves(ctx, deletable(pool, key)); err != nil || len(all) > 0 || shared {
+		return len(all) > 0, shared, err
 	}
 	for _, name := range []string{legacyMark(key), legacyArchive(key)} {
 		if _, err := s.getBytes(ctx, name, 0, 1); !errors.Is(err, fs.ErrNotExist) {
-			return err == nil, err
+			return err == nil, false, err
 		}
 	}
-	return false, nil
+	return false, false, nil
 }

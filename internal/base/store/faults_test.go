@@ -163,7 +163,7 @@ func TestAWriteThatTheStoreCarriesOutLateLeavesNothingOfADeletedTask(t *testing.
 	m, held := new(memory), new(memory)
 	s := New(m)
 	last := begin(t, s, "last")
-	check(t, New(held).putPulse(t.Context(), last.Attempt), last.save(t, s), s.DeleteCheckpoint(t.Context(), "task"))
+	check(t, New(held).putPulse(t.Context(), last.Attempt), last.save(t, s), s.DeleteCheckpoint(t.Context(), "default", "task"))
 	for name, content := range held.objects.Range {
 		m.objects.Store(name, content)
 	}

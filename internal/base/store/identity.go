@@ -89,7 +89,7 @@ func (s *Store) Check(ctx context.Context) error {
 	if err := s.tryWriting(ctx); err != nil {
 		return err
 	}
-	if _, err := s.listSaves(ctx, "never-written"); err != nil {
+	if _, err := s.listKey(ctx, "never-written"); err != nil {
 		return fmt.Errorf("listing objects, for which S3 needs s3:ListBucket: %w", err)
 	}
 	if _, err := s.getBytes(ctx, "v1/never-written", 0, 0); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -126,8 +126,8 @@ func TestADeletionRemovesWhatOlderNodesLeft(t *testing.T) {
 		s := New(m)
 		saveAs030(t, s, "old")
 		check(t, s.beat(t.Context(), beginAs030(t, m, "lost").Attempt))
-		has, err := s.HasCheckpoint(t.Context(), "task")
-		if check(t, err, s.DeleteCheckpoint(t.Context(), "task")); !has || len(m.checkpoints()) > 0 {
+		has, _, err := s.HasCheckpoint(t.Context(), "default", "task")
+		if check(t, err, s.DeleteCheckpoint(t.Context(), "default", "task")); !has || len(m.checkpoints()) > 0 {
 			t.Errorf("it was found: %v, and the store has %v", has, m.checkpoints())
 		}
 	})

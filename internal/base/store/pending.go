@@ -25,11 +25,11 @@ const (
 )
 
 // awaitSaves returns a key's objects once no other attempt is saving, and the names of those that it has given up waiting for.
-func (s *Store) awaitSaves(ctx context.Context, a Attempt, after container.ID) (all saves, abandoned []string, _ error) {
+func (s *Store) awaitSaves(ctx context.Context, in scope, own, after container.ID) (all saves, abandoned []string, _ error) {
 	var last []byte
 	var tried time.Time
 	for silent, looked := time.Duration(0), time.Now(); ; {
-		all, pending, pulses, err := s.lookForSaves(ctx, a)
+		all, pending, pulses, err := s.lookForSaves(ctx, in, own)
 		if err != nil || len(pending) == 0 && (after == "" || all.settled(after)) {
 			return all, nil, err
 		}
@@ -53,13 +53,13 @@ func (s *Store) awaitSaves(ctx context.Context, a Attempt, after container.ID) (
 }
 
 // lookForSaves returns a key's objects, the names of those that announce another attempt's save, and what those hold.
-func (s *Store) lookForSaves(ctx context.Context, a Attempt) (all saves, pending []string, pulses []byte, _ error) {
-	all, err := s.listSaves(ctx, a.Key)
+func (s *Store) lookForSaves(ctx context.Context, in scope, own container.ID) (all saves, pending []string, pulses []byte, _ error) {
+	all, _, err := s.listSaves(ctx, in)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	// An earlier try of this very restore may have left one.
-	pending = slices.DeleteFunc(slices.Clone(all), func(o object) bool { return o.id == a.ID }).pending()
+	pending = slices.DeleteFunc(slices.Clone(all), func(o object) bool { return o.id == own }).pending()
 	for _, name := range pending {
 		pulse, err := s.getBytes(ctx, name, 0, 0)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -70,9 +70,9 @@ func (s *Store) lookForSaves(ctx context.Context, a Attempt) (all saves, pending
 	if all.newest(kindArchive).name != "" { // No agent of 0.3.0 has had the key since.
 		return all, pending, pulses, nil
 	}
-	pulse, busy, err := s.legacySave(ctx, a.Key)
+	pulse, busy, err := s.legacySave(ctx, in.key)
 	if busy {
-		pending, pulses = append(pending, legacyMark(a.Key), legacyPulse(a.Key)), append(pulses, pulse...)
+		pending, pulses = append(pending, legacyMark(in.key), legacyPulse(in.key)), append(pulses, pulse...)
 	}
 	return all, pending, pulses, err
 }

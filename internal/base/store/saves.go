@@ -47,7 +47,7 @@ func (a Attempt) object(k kind) string {
 // saves is what the store has of one key, from the lowest generation up.
 type saves []object
 
-func (s *Store) listSaves(ctx context.Context, key string) (saves, error) {
+func (s *Store) listKey(ctx context.Context, key string) (saves, error) {
 	names, err := s.bucket.List(ctx, savesDir(key))
 	all := make(saves, len(names))
 	for i, name := range names {

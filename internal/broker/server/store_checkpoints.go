@@ -13,6 +13,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
+	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -33,6 +34,10 @@ func (s schedulerAPI) DeleteCheckpoints(ctx context.Context, r *pb.DeleteCheckpo
 	if err := apipb.CheckCheckpointKeys(r.GetKeys()); err != nil {
 		return nil, err
 	}
+	pool, err := poolOfKeys(ctx, r.GetPool())
+	if err != nil {
+		return nil, err
+	}
 	if s.opts.Store == nil {
 		return new(pb.DeleteCheckpointsResponse), nil
 	}
@@ -41,35 +46,52 @@ func (s schedulerAPI) DeleteCheckpoints(ctx context.Context, r *pb.DeleteCheckpo
 	} else if *fault != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, *fault)
 	}
-	pending := s.storedCheckpoints(ctx, r.GetKeys())
+	order := s.storedCheckpoints(ctx, pool, r.GetKeys())
+	pending := order.AllKeys()
 	if len(pending) > 0 {
 		node := s.anyDeleter()
 		if node == nil {
 			return nil, errNoDeleter
 		}
-		node.conn.Send(wire.Message{DeleteCheckpoints: &link.DeleteCheckpoints{Keys: pending}})
+		node.conn.Send(wire.Message{DeleteCheckpoints: order})
 	}
 	return &pb.DeleteCheckpointsResponse{Pending: pending}, nil
 }
 
+// poolOfKeys returns the pool that a call names, or else the only one that its certificate does.
+func poolOfKeys(ctx context.Context, named string) (string, error) {
+	if named != "" {
+		return named, checkPool(ctx, named)
+	}
+	if own := callerOf(ctx).Pools; len(own) == 1 && own[0] != pki.AnyPool {
+		return own[0], nil
+	}
+	return "", connect.NewError(connect.CodeInvalidArgument, errors.New("pool: must be set, since the certificate is for more than one"))
+}
+
 // storedCheckpoints leaves out the keys of which the store surely has nothing.
-func (s *server) storedCheckpoints(ctx context.Context, keys []string) (stored []string) {
+func (s *server) storedCheckpoints(ctx context.Context, pool string, keys []string) *link.DeleteCheckpoints {
 	ctx, cancel := context.WithTimeout(ctx, checkpointLooksFor)
 	defer cancel()
-	gone := make([]bool, len(keys))
+	gone, alone := make([]bool, len(keys)), make([]bool, len(keys))
 	var looks errgroup.Group
 	looks.SetLimit(checkpointLooks)
 	for i, key := range keys {
 		looks.Go(func() error {
-			has, err := s.opts.Store.HasCheckpoint(ctx, key)
-			gone[i] = err == nil && !has
+			has, shared, err := s.opts.Store.HasCheckpoint(ctx, pool, key)
+			gone[i], alone[i] = err == nil && !has, err == nil && !shared
 			return nil
 		})
 	}
 	_ = looks.Wait() // None fails.
+	stored := &link.DeleteCheckpoints{Pool: pool}
 	for i, key := range keys {
-		if !gone[i] {
-			stored = append(stored, key)
+		switch {
+		case gone[i]:
+		case alone[i]:
+			stored.Keys = append(stored.Keys, key)
+		default:
+			stored.SharedKeys = append(stored.SharedKeys, key)
 		}
 	}
 	return stored

@@ -11,7 +11,6 @@ import (
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
@@ -61,7 +60,7 @@ func TestABrokerHasAnAgentDeleteTheCheckpointsThatItStillFinds(t *testing.T) {
 	join("new", grant.Level040)
 	equal(t, "pending", must(ask("gone", "left")), "left")
 	equal(t, "the order", <-told, "new: left")
-	must(0, shared.DeleteCheckpoint(t.Context(), "left"))
+	must(0, shared.DeleteCheckpoint(t.Context(), "default", "left"))
 	equal(t, "pending afterwards", must(ask("gone", "left")), "")
 }
 
@@ -70,13 +69,21 @@ func TestAPoolsKeyDoesNotNameAnotherPoolsCheckpoint(t *testing.T) {
 	shared := must(bucket.Flags{Store: dir}.Open())
 	must(0, os.MkdirAll(filepath.Join(dir, "v1/checkpoints/left.saves"), 0o700))
 	must(0, os.WriteFile(filepath.Join(dir, "v1/checkpoints/left.saves/1.a.tar"), nil, 0o600))
-	other := c.as(c.addBroker(func(o *Options) { o.Store = shared }), pki.Scheduler, "other")
+	b := c.addBroker(func(o *Options) { o.Store = shared })
+	other := c.as(b, pki.Scheduler, "other")
 	ask := func(key string) error {
 		return errOf(other.DeleteCheckpoints(t.Context(), &pb.DeleteCheckpointsRequest{Keys: []string{key}}))
 	}
 	c.eventually("the store has been looked at", func() bool { return ask("gone") == nil })
-	// It finds the checkpoint, and lacks only an agent to delete it.
-	knownbug.Shows(t, "other-pool-deletes-checkpoint", "only agents delete", ask("left"))
+	if err := ask("left"); err != nil { // If it found the checkpoint, it would lack an agent to delete it.
+		t.Error(err)
+	}
+	naming := &pb.DeleteCheckpointsRequest{Pool: "default", Keys: []string{"left"}}
+	equal(t, "naming the other pool", connect.CodeOf(errOf(other.DeleteCheckpoints(t.Context(), naming))), connect.CodePermissionDenied)
+	both := c.as(b, pki.Scheduler, "other", "default")
+	equal(t, "naming one of two", connect.CodeOf(errOf(both.DeleteCheckpoints(t.Context(), naming))), connect.CodeUnavailable)
+	naming.Pool = ""
+	equal(t, "naming neither", connect.CodeOf(errOf(both.DeleteCheckpoints(t.Context(), naming))), connect.CodeInvalidArgument)
 }
 
 func beat(t *testing.T, conn *wire.Conn, epoch grant.Epoch) {

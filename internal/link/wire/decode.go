@@ -42,8 +42,9 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 	case *linkv1.Frame_StoreSeen:
 		m.StoreSeen = &link.StoreSeen{ID: string(k.StoreSeen.GetId()), StandIn: string(k.StoreSeen.GetStandIn())}
 	case *linkv1.Frame_DeleteCheckpoints:
-		m.DeleteCheckpoints = &link.DeleteCheckpoints{Keys: k.DeleteCheckpoints.GetKeys()}
-		err = apipb.CheckCheckpointKeys(m.DeleteCheckpoints.Keys)
+		d := k.DeleteCheckpoints
+		m.DeleteCheckpoints = &link.DeleteCheckpoints{Pool: d.GetPool(), Keys: d.GetKeys(), SharedKeys: d.GetSharedKeys()}
+		err = apipb.CheckCheckpointKeys(m.DeleteCheckpoints.AllKeys())
 	case *linkv1.Frame_UsageQuery:
 		m.UsageQuery = &link.UsageQuery{Tag: k.UsageQuery.GetTag()}
 	case *linkv1.Frame_UsageReply:

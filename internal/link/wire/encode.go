@@ -66,7 +66,8 @@ func encode(m Message) *linkv1.Frame {
 	case m.StoreSeen != nil:
 		f.Kind = &linkv1.Frame_StoreSeen{StoreSeen: &linkv1.StoreSeen{Id: []byte(m.StoreSeen.ID), StandIn: []byte(m.StoreSeen.StandIn)}}
 	case m.DeleteCheckpoints != nil:
-		f.Kind = &linkv1.Frame_DeleteCheckpoints{DeleteCheckpoints: &linkv1.DeleteCheckpoints{Keys: m.DeleteCheckpoints.Keys}}
+		d := m.DeleteCheckpoints
+		f.Kind = &linkv1.Frame_DeleteCheckpoints{DeleteCheckpoints: &linkv1.DeleteCheckpoints{Pool: d.Pool, Keys: d.Keys, SharedKeys: d.SharedKeys}}
 	case m.UsageQuery != nil:
 		f.Kind = &linkv1.Frame_UsageQuery{UsageQuery: &linkv1.UsageQuery{Tag: m.UsageQuery.Tag}}
 	case m.UsageReply != nil:

@@ -45,7 +45,7 @@ func samples() []Message {
 		}},
 		{Spare: &link.Spare{Of: 4, RevokedVersion: "v"}},
 		{Revoked: &link.Revoked{Serials: "1\n2"}},
-		{DeleteCheckpoints: &link.DeleteCheckpoints{Keys: []string{"q-1", "q-2"}}},
+		{DeleteCheckpoints: &link.DeleteCheckpoints{Pool: "red", Keys: []string{"q-1", "q-2"}, SharedKeys: []string{"task"}}},
 		{Warning: &link.Warning{First: true, Last: true}},
 		{Zones: &link.Zones{"b:2": "east"}},
 		{Move: &link.Move{To: "b:2"}},

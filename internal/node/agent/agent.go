@@ -44,7 +44,7 @@ type Options struct {
 	// ended before a link, and one that a broker stops. Optional.
 	Doubt func(container.ID)
 	// DeleteCheckpoints is given the keys of a [link.DeleteCheckpoints]. It must not block. Optional.
-	DeleteCheckpoints func(keys []string)
+	DeleteCheckpoints func(pool string, keys []string)
 	// Starting reports whether a container would not outlive the agent yet, as during a pull. Optional.
 	Starting func() bool
 

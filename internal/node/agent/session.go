@@ -126,7 +126,7 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 	case m.StoreSeen != nil && a.opts.StoreSeen != nil:
 		a.opts.StoreSeen(*m.StoreSeen)
 	case m.DeleteCheckpoints != nil && a.opts.DeleteCheckpoints != nil:
-		a.opts.DeleteCheckpoints(m.DeleteCheckpoints.Keys)
+		a.opts.DeleteCheckpoints(m.DeleteCheckpoints.Pool, m.DeleteCheckpoints.AllKeys())
 	case m.UsageQuery != nil:
 		a.answerUsage(s, *m.UsageQuery)
 	case m.Revoked != nil:

@@ -1659,7 +1659,9 @@ func (x *ListContainersResponse) GetNextPageToken() string {
 type DeleteCheckpointsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 256, each a spec's checkpoint_key.
-	Keys          []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The pool whose keys they are. It may be left out if the certificate names only one.
+	Pool          string `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1699,6 +1701,13 @@ func (x *DeleteCheckpointsRequest) GetKeys() []string {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *DeleteCheckpointsRequest) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
 }
 
 type DeleteCheckpointsResponse struct {
@@ -2061,9 +2070,10 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\n" +
 	"containers\x18\x01 \x03(\v2\x14.sublet.v1.ContainerR\n" +
 	"containers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\".\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"B\n" +
 	"\x18DeleteCheckpointsRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keys\"5\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x12\n" +
+	"\x04pool\x18\x02 \x01(\tR\x04pool\"5\n" +
 	"\x19DeleteCheckpointsResponse\x12\x18\n" +
 	"\apending\x18\x01 \x03(\tR\apending\"\xa3\x01\n" +
 	"\x0fReadLogsRequest\x12\x0e\n" +

@@ -184,7 +184,7 @@ func keepsCheckpoints(t *testing.T, s *store.Store) {
 		t.Errorf("restored %d bytes, a link to %s and a folder of %v", len(got), target, info.Mode())
 	}
 	has := func(want bool, when string) {
-		if got, err := s.HasCheckpoint(ctx, "task"); got != want || err != nil {
+		if got, _, err := s.HasCheckpoint(ctx, "default", "task"); got != want || err != nil {
 			t.Errorf("%s, it has something: %v, %v", when, got, err)
 		}
 	}
@@ -195,7 +195,7 @@ func keepsCheckpoints(t *testing.T, s *store.Store) {
 	if has(true, "after a failure"); third.found != "" {
 		t.Errorf("after a success, an attempt began at %q", third.found)
 	}
-	check(t, s.DeleteCheckpoint(ctx, "task"))
+	check(t, s.DeleteCheckpoint(ctx, "default", "task"))
 	has(false, "after a deletion")
 }
 

@@ -76,7 +76,7 @@ func repeatsNoSharedDelete(t *testing.T, location string) {
 		}
 		return lost
 	})
-	if err := s.DeleteCheckpoint(t.Context(), "deleted"); err == nil || deletes.Load() != 1 {
+	if err := s.DeleteCheckpoint(t.Context(), "default", "deleted"); err == nil || deletes.Load() != 1 {
 		t.Errorf("the mark was deleted %d times, with no look at whose it was: %v", deletes.Load(), err)
 	}
 }

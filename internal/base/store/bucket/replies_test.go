@@ -423,7 +423,7 @@ func TestEveryKindOfRequestOutlastsThrottlingUnlessItsCallerHasADeadline(t *test
 		}
 		s := store.New(b)
 		must(t, s.Check(t.Context()), s.PutOutput(t.Context(), "a", "default", []link.LogPart{{Size: 2, Data: strings.NewReader("42")}}))
-		must(t, s.DeleteCheckpoint(t.Context(), "task"))
+		must(t, s.DeleteCheckpoint(t.Context(), "default", "task"))
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		if _, err := s.ReadOutput(ctx, link.LogQuery{ID: "a"}); err == nil || ctx.Err() != nil {

@@ -57,7 +57,7 @@ func (t *term) deleteSome(ids []queue.TaskID) (gone int, _ error) {
 	for i, id := range ids {
 		keys[i] = queue.CheckpointKey(t.core.Name(), id) // A Core's name never changes, so this needs no lock.
 	}
-	reply, err := client.Call(t.ctx, t.outputs(), subletv1connect.SchedulerServiceClient.DeleteCheckpoints, &v1.DeleteCheckpointsRequest{Keys: keys})
+	reply, err := client.Call(t.ctx, t.outputs(), subletv1connect.SchedulerServiceClient.DeleteCheckpoints, &v1.DeleteCheckpointsRequest{Pool: t.options.Client.Pool, Keys: keys})
 	if err != nil {
 		return 0, err
 	}

@@ -23,7 +23,7 @@ var agentBegan = container.UnixMilli(time.Now().UnixMilli())
 func (d *Driver) checkpoint(t *task, end container.End) output.Checkpoint {
 	unseen := end.Reason == container.LeaseExpired || end.Usage.Ended != 0 && end.Usage.Ended < agentBegan
 	return output.Checkpoint{Store: d.cfg.Store, Range: t.record.IDRange, Dir: filepath.Join(d.cfg.scratch(t.ID), scratch.CheckpointDir), Attempt: store.Attempt{
-		Key: t.record.CheckpointKey, ID: t.ID, Generation: t.record.Generation,
+		Pool: t.record.Pool, Key: t.record.CheckpointKey, ID: t.ID, Generation: t.record.Generation,
 		Lapsed: func() bool { return unseen || d.cfg.Lapsed(t.Started) },
 	}}
 }

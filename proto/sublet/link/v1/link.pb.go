@@ -868,8 +868,11 @@ func (x *StoreSeen) GetStandIn() []byte {
 }
 
 type DeleteCheckpoints struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Pool  string                 `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
+	// Keys that another pool uses too. An agent of 0.4.0, which would delete that one's checkpoint as well, does not see them.
+	SharedKeys    []string `protobuf:"bytes,3,rep,name=shared_keys,json=sharedKeys,proto3" json:"shared_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +910,20 @@ func (*DeleteCheckpoints) Descriptor() ([]byte, []int) {
 func (x *DeleteCheckpoints) GetKeys() []string {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *DeleteCheckpoints) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *DeleteCheckpoints) GetSharedKeys() []string {
+	if x != nil {
+		return x.SharedKeys
 	}
 	return nil
 }
@@ -2429,9 +2446,12 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\tunix_time\x18\b \x01(\x03R\bunixTime\"6\n" +
 	"\tStoreSeen\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
-	"\bstand_in\x18\x02 \x01(\fR\astandIn\"'\n" +
+	"\bstand_in\x18\x02 \x01(\fR\astandIn\"\\\n" +
 	"\x11DeleteCheckpoints\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keys\"#\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x12\n" +
+	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x1f\n" +
+	"\vshared_keys\x18\x03 \x03(\tR\n" +
+	"sharedKeys\"#\n" +
 	"\aRevoked\x12\x18\n" +
 	"\aserials\x18\x01 \x01(\tR\aserials\"\x8a\x01\n" +
 	"\x05Zones\x12C\n" +

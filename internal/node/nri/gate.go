@@ -51,6 +51,9 @@ func (p *Plugin) CreateContainer(_ context.Context, pod *api.PodSandbox, c *api.
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := p.withRuns(pod, c, kubelet.Runs.MayFollow); err != nil {
+		return nil, nil, err
+	}
 	sandbox, terminationLog := p.describe(pod, c)
 	if err := gate.Create(sandbox, c.GetId(), c.GetName(), terminationLog); err != nil {
 		return nil, nil, err
@@ -127,5 +130,5 @@ func (p *Plugin) startLent(pod *api.PodSandbox, c *api.Container) error {
 	if err := gate.Start(c.GetId(), int(c.GetPid())); err != nil { // Its error comes first, since it names a kill.
 		return err
 	}
-	return loose
+	return errors.Join(loose, p.withRuns(pod, c, kubelet.Runs.Know))
 }

@@ -8,4 +8,4 @@
 
 **Left.** The leader's node is picked with no thought for its followers. If they don't fit there, the group is tried again after 2 minutes.
 
-**Test.** `TestLentPodsOfAGroupStartThoughOneMustRunBesideAnother`.
+**Tests.** `TestAPodKeepsItsGateUntilThePeerThatItMustRunBesideIsAdmitted`. `TestLentPodsOfAGroupStartThoughOneMustRunBesideAnother` has the real scheduler, but can pass without the fix by the luck of its order.

@@ -3,13 +3,19 @@
 package podrig
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/kube/lentpod"
 )
 
@@ -24,6 +30,7 @@ func TestWhereALentPodMightDiffer(t *testing.T) {
 		{"a container sees its own limits, and the kubelet its use", seeOwnFigures},
 		{"fallocate does not get around a limit on ephemeral storage", passDiskLimit},
 		{"a pod is replaced if only its second container missed the plugin", missPluginHalfway},
+		{"a service's pull does not wait for a lent pod's", stallPull},
 		{"a pod that exits with 0 on its notice has not succeeded", exitOnNotice},
 	} {
 		t.Run(step.name, func(t *testing.T) { step.run(newWitness(r.In(t))) })
@@ -107,6 +114,32 @@ func missPluginHalfway(w *witness) {
 	w.signal("CONT", "sublet-nri")()
 	w.awaitEvent(first, "NodeFault", "container main")
 	w.awaitComplete("halves")
+}
+
+func stallPull(w *witness) {
+	var pulling atomic.Bool
+	stalled, release := context.WithCancel(w.t.Context())
+	slow := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, _ *http.Request) {
+		pulling.Store(true)
+		<-stalled.Done()
+		reply.WriteHeader(http.StatusNotFound)
+	}))
+	defer slow.Close()
+	defer release()
+	w.images.Store("slow", slow.Listener.Addr().String())
+	w.Kubectl("run", "puller", "--image=images.test/slow:1")
+	w.Await("the lent pod's pull", pulling.Load)
+	w.Kubectl("run", "search", "--image", w.AddImage("search", []string{"sleep", "inf"}, w.Base), "--labels", lentpod.Label+"=false")
+	w.awaitEvent("search", "Pulling", "")
+	time.Sleep(15 * time.Second) // The node has its one layer already.
+	var broken error
+	if w.Kubectl("get", "events", "--field-selector=involvedObject.name=search,reason=Pulled", "-o", "name") == "" {
+		broken = errors.New("the service's pull waits in line")
+	}
+	release()
+	w.awaitEvent("search", "Pulled", "")
+	w.Kubectl("delete", "pod/puller", "pod/search", "--grace-period=1")
+	knownbug.Shows(w.t, "pulls-run-outside-batch", "waits in line", broken)
 }
 
 func exitOnNotice(w *witness) {

@@ -126,3 +126,13 @@ func (c *Core) mayActFor(owner, team string) bool {
 	_, err := c.ActingTeam(owner, team)
 	return err == nil
 }
+
+// CheckReach fails for a submitter that has left a team, since what goes into and comes out of its tasks there is that team's. The tasks
+// from when it was a team by itself stay its own.
+func (c *Core) CheckReach(owner, team string) error {
+	if owner == submitters+team {
+		return nil
+	}
+	_, err := c.ActingTeam(owner, team)
+	return err
+}

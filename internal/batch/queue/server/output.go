@@ -13,7 +13,6 @@ import (
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/store"
-	"sublet.example/sublet/mono"
 	v1 "sublet.example/sublet/proto/sublet/v1"
 	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
@@ -23,24 +22,15 @@ import (
 type outputService struct{ scheduler *Scheduler }
 
 func (s outputService) ReadLogs(ctx context.Context, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
-	t, err := s.scheduler.leading()
-	if err != nil {
-		return nil, coded(err)
-	}
-	name, id := queue.TaskOf(container.ID(r.GetId()))
-	tasks, err := t.stored(callerOf(ctx), id)
-	if err == nil && (len(tasks) == 0 || name != s.scheduler.replica.head.Load().GetQueue()) {
-		// An owner never changes, so only a refusal needs the word of a quorum.
-		_, err = only(nil, t.freshen(ctx, nil, func(mono.Time) {}))
-	}
+	task, err := s.scheduler.reach(ctx, container.ID(r.GetId()), anyTask)
 	var reply *v1.ReadLogsResponse
 	defer func() { gctune.NoteMessage(len(reply.GetData())) }()
 	if err == nil {
 		err = s.scheduler.replica.read(func(s *store.Store) (err error) {
-			if err := suitReadToJob(ctx, s, &tasks[0], r); err != nil {
+			if err := suitReadToJob(ctx, s, &task, r); err != nil {
 				return err
 			}
-			reply, err = s.ReadOutput(id, r)
+			reply, err = s.ReadOutput(task.ID, r)
 			return err
 		})
 	}
@@ -49,8 +39,8 @@ func (s outputService) ReadLogs(ctx context.Context, r *v1.ReadLogsRequest) (*v1
 	} else if err != nil {
 		return nil, coded(err)
 	}
-	if len(tasks) > 0 && tasks[0].Last == container.ID(r.GetId()) {
-		r.Node = tasks[0].Node
+	if task.Last == container.ID(r.GetId()) {
+		r.Node = task.Node
 	}
 	reply, err = client.Call(ctx, s.scheduler.outputs(), subletv1connect.SchedulerServiceClient.ReadLogs, r)
 	if passed, ok := errors.AsType[*connect.Error](err); ok {

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 )
 
 func TestAFileSystemInsideASharedFolderIsSharedToo(t *testing.T) {
@@ -40,15 +39,25 @@ func TestASharedFolderThatIsNamedThroughALinkShowsNothingHidden(t *testing.T) {
 }
 
 func TestAVisibleFolderInsideASharedOneIsReadOnly(t *testing.T) {
-	n := newNode(t, 1)
-	inner := n.File("inner")
-	if err := errors.Join(os.Mkdir(inner, 0o777), os.Chmod(inner, 0o777)); err != nil {
-		t.Fatal(err)
+	notEmulated(t)
+	n := imageNode(t)
+	shared := n.Share
+	for _, dir := range []string{"", "/sets", "/sets/inner", "/sets/inner/out"} {
+		if err := errors.Join(os.MkdirAll(shared+dir, 0o777), os.Chmod(shared+dir, 0o777)); err != nil {
+			t.Fatal(err)
+		}
 	}
-	n.Containers.Visible = []string{inner}
-	var broken error
-	if open(t, n).run("task", shell("touch "+inner+"/new 2>/dev/null; ls "+inner)) != "" {
-		broken = errors.New("a task wrote there")
+	n.Containers.Visible, n.Containers.Shared = []string{shared + "/sets/inner"}, []string{shared, shared + "/sets/inner/out"}
+	r := open(t, n)
+	const script = `; exec 2>/dev/null
+		for dir in . sets sets/inner sets/inner/out; do touch $dir/new && echo $dir; done
+		for dir in sets/inner sets; do mv $dir $dir.old && echo moved $dir; done; true`
+	for id, spec := range map[container.ID]*container.Spec{
+		"bare":  shell("cd " + shared + script),
+		"image": mounting(inImage("", "cd /in"+script), "", container.Mount{Source: shared, Target: "/in"}),
+	} {
+		if got := r.run(id, spec); got != ".\nsets\nsets/inner/out\n" {
+			t.Errorf("%s could write to %q", id, got)
+		}
 	}
-	knownbug.Shows(t, "visible-inside-shared", "wrote there", broken)
 }

@@ -42,6 +42,7 @@ type Plan struct {
 	Visible        []string          // What a bare command sees of the node.
 	Links          map[string]string // Other names of those.
 	Hidden, Shared []string
+	InShared       map[string]bool   // True for each visible path in a shared folder, and false for the folders between, which must not be renamed.
 	Spared         []string          // If there are any, they are all that it sees of localSettings.
 	NameFiles      map[string]string // In /etc, in place of the node's.
 	Cgroups        map[string]string // The folders of its own group, by where it sees them.

@@ -164,21 +164,6 @@ func (p *Plan) enterNode(root string, g carried) error {
 		p.sealRoot)
 }
 
-// shareAndHide returns the step that attaches the shared folders, and then covers what is hidden.
-func (p *Plan) shareAndHide(shared []graft) func() error {
-	return func() error {
-		return p.asUser(func() error { return inOrder(func() error { return p.attach(shared) }, p.hide) })
-	}
-}
-
-func (p *Plan) openShared() ([]graft, error) {
-	paths := map[string]string{}
-	for _, dir := range p.Shared {
-		paths[dir] = dir
-	}
-	return openGrafts(paths, 0)
-}
-
 // enterImage shows a command its image under an overlay, and nothing of the node but its name service and its mounts.
 func (p *Plan) enterImage(root string, g carried) error {
 	var files []container.File
@@ -385,7 +370,7 @@ func (p *Plan) attach(grafts []graft) error {
 		err := p.makeFolder(g.at)
 		if err == nil {
 			err = g.move()
-		} else if errors.Is(err, unix.EROFS) && g.at == "/var/tmp" || errors.Is(err, unix.EACCES) && slices.Contains(p.Shared, g.at) {
+		} else if errors.Is(err, unix.EROFS) && g.at == "/var/tmp" || errors.Is(err, unix.EACCES) && p.isSharedPlace(g.at) {
 			err = nil // The command could not have reached the node's.
 		}
 		if err := cmp.Or(err, unix.Close(g.tree)); err != nil {

@@ -101,7 +101,9 @@ func (f *foundPrograms) targets() map[string]string {
 // resolve gives the launcher paths that exist, with no link in them.
 func (p *Plan) resolve(v View, programs map[string]string) {
 	p.Hidden, p.Shared, p.Links = v.Hidden, v.Shared, map[string]string{}
-	for _, targets := range []map[string]string{targetsOf(v.Visible), programs} {
+	visible := targetsOf(v.Visible)
+	p.InShared = placesInShared(visible, v.Shared)
+	for _, targets := range []map[string]string{visible, programs} {
 		for path, target := range targets {
 			p.Visible = append(p.Visible, target)
 			if target != path {

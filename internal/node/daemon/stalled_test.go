@@ -35,8 +35,8 @@ func stallDownload(address string) error {
 	return err
 }
 
-// stall returns a node with a container that has stopped reading so many downloads, and has then taken some further steps.
-func (w *world) stall(t *testing.T, connections int32, steps ...string) *cluster {
+// serveStalls returns the count of the downloads that have stalled.
+func (w *world) serveStalls(t *testing.T) *atomic.Int32 {
 	stalled, plenty := new(atomic.Int32), make([]byte, 1<<20)
 	w.onFarMachine(func() {
 		serveEcho("tcp", ":7001")
@@ -51,6 +51,12 @@ func (w *world) stall(t *testing.T, connections int32, steps ...string) *cluster
 			<-t.Context().Done()
 		})
 	})
+	return stalled
+}
+
+// stall returns a node with a container that has stopped reading so many downloads, and has then taken some further steps.
+func (w *world) stall(t *testing.T, connections int32, steps ...string) *cluster {
+	stalled := w.serveStalls(t)
 	c := newClusterOn(t, linuxtest.NewNodeOf(t, 2, 3*grant.GiB))
 	c.launch()
 	c.start("hoarder", &container.Spec{
@@ -95,4 +101,34 @@ func TestOneContainersStalledConnectionsLeaveHalfOfTheGatewayToOthers(t *testing
 		t.Error("that is over half of what it may")
 	}
 	c.finishes("other", "redial,100,"+farV4+":7001")
+}
+
+func TestSeveralContainersStalledConnectionsLeaveTheGatewayToOthers(t *testing.T) {
+	if os.Getenv("SUBLET_TEST_STALLS") == "" {
+		t.Skip("it takes 700 MiB of the machine's TCP memory, which the tests beside it need; set SUBLET_TEST_STALLS to run it")
+	}
+	w := onBothPaths(t)
+	if w == nil {
+		return
+	}
+	w.serveStalls(t)
+	c := newClusterOn(t, linuxtest.NewNodeOf(t, 2, 8*grant.GiB))
+	c.launch()
+	for _, id := range []container.ID{"first", "second", "third"} {
+		c.start(id, &container.Spec{
+			Command: []string{linuxtest.Program("visitor"), "stall,1000," + farV4 + ":7000", "await," + c.File("enough")},
+			Request: grant.Resources{CPU: grant.Core / 4, Memory: grant.GiB},
+		})
+		c.hear(id, "waiting")
+	}
+	meter := sure(c.Scope.Parent.Child(c.Scope.Name + "-gateway").Meter())
+	defer meter.Close()
+	usage := sure(meter.Memory())
+	t.Logf("the gateway holds %v, of which %v in sockets", usage.Used, usage.Sockets)
+	if usage.Used > 400*grant.MiB || usage.Sockets > 240*grant.MiB {
+		t.Error("that leaves too little")
+	}
+	c.finishes("other", "redial,100,"+farV4+":7001")
+	c.Signal("enough")
+	c.expectEnd("third", container.Exited, 0)
 }

@@ -131,7 +131,9 @@ func (r *relay) letIn(ctx context.Context, e *entrance, outer *net.TCPConn) {
 	if !s.far.Addr().IsGlobalUnicast() || s.far.Addr() == s.own.Addr() { // In the container it would mean something else.
 		s.far = netip.AddrPortFrom(e.knock.far.Addr(), s.far.Port())
 	}
-	own := &seat{id: callID{socket: s}, evict: func() {}}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	own := &seat{id: callID{socket: s}, evict: cancel}
 	defer r.seats.leave(own)
 	r.pass(ctx, own, outer, func(ctx context.Context) (innerConn, error) {
 		lookUntil(ctx, func(waited time.Duration) bool {

@@ -4,9 +4,12 @@ package network
 
 import (
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,11 +27,45 @@ const (
 )
 
 // allowance is what one container's connections have taken of bufferAllowance.
-type allowance struct{ taken atomic.Int64 }
+type allowance struct {
+	taken atomic.Int64
+	// frozen says that the gateway is short of memory, so that nothing more may be taken.
+	frozen atomic.Bool
+	gauge  *gauge // Nil outside a gateway.
+
+	mu   sync.Mutex
+	open map[*buffers]bool
+}
+
+func (a *allowance) add(b *buffers) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.open == nil {
+		a.open = map[*buffers]bool{}
+	}
+	a.open[b] = true
+	a.gauge.stir()
+}
+
+func (a *allowance) remove(b *buffers) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.open, b)
+}
+
+func (a *allowance) connections() []*buffers {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Collect(maps.Keys(a.open))
+}
 
 // take reports false, and takes nothing, if more than limit would be taken.
 func (a *allowance) take(bytes, limit int) bool {
+	if a.frozen.Load() {
+		return false
+	}
 	if a.taken.Add(int64(bytes)) <= int64(limit) {
+		a.gauge.stir()
 		return true
 	}
 	a.taken.Add(int64(-bytes))
@@ -41,6 +78,8 @@ type resizable interface {
 	receiveBuffer() int
 	// resize fixes that, and bounds what waits to be sent alike.
 	resize(bytes int)
+	// holds returns the memory that its buffers take now.
+	holds() int
 }
 
 type sizing uint8
@@ -67,6 +106,7 @@ func newBuffers(a *allowance, outer, inner resizable) *buffers {
 	if !b.growTo(usualBuffers, bufferAllowance/2) {
 		b.resize(small, smallWindow)
 	}
+	a.add(b)
 	return b
 }
 
@@ -121,7 +161,10 @@ func (b *buffers) Write(data []byte) (int, error) {
 }
 
 // release follows the last call of passed.
-func (b *buffers) release() { b.allowance.taken.Add(int64(-b.taken)) }
+func (b *buffers) release() {
+	b.allowance.remove(b)
+	b.allowance.taken.Add(int64(-b.taken))
+}
 
 // kernelEnd is a [resizable] socket. Its calls fail only once that is closed.
 type kernelEnd struct{ conn *net.TCPConn }
@@ -130,6 +173,16 @@ func (e kernelEnd) receiveBuffer() (bytes int) {
 	raw, _ := e.conn.SyscallConn()
 	_ = raw.Control(func(fd uintptr) { bytes, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF) })
 	return bytes
+}
+
+func (e kernelEnd) holds() int {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	raw, _ := e.conn.SyscallConn()
+	_ = raw.Control(func(fd uintptr) {
+		_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	})
+	return int(info[unix.SK_MEMINFO_RMEM_ALLOC] + info[unix.SK_MEMINFO_WMEM_QUEUED])
 }
 
 func (e kernelEnd) resize(bytes int) {

@@ -11,6 +11,7 @@ type growingEnd struct {
 }
 
 func (e *growingEnd) receiveBuffer() int { return e.bytes }
+func (e *growingEnd) holds() int         { return e.bytes }
 func (e *growingEnd) resize(bytes int)   { e.bytes, e.fixed = bytes, true }
 
 // stallAll returns the buffers of as many busy connections as a container may have, and what they can hold.

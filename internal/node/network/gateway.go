@@ -90,6 +90,8 @@ func runGateway(user, group string, hasHub bool) error {
 	}
 	var containers sync.WaitGroup
 	defer containers.Wait()
+	memory := newGauge()
+	go memory.run(context.Background())
 	for shared := newBudget(); ; {
 		files, said, err := receive(conn.(*net.UnixConn))
 		if err != nil {
@@ -99,6 +101,7 @@ func runGateway(user, group string, hasHub bool) error {
 			containers.Go(func() {
 				r := &relay{tun: files[0], hub: hub, veth: said.Veth, dialer: newDialer(said.reach, shared)}
 				r.flows.report, r.flows.tallies = report{files[3]}, said.Veth != noLink
+				defer memory.watch(r)()
 				if r.serve(proc.FromPidfd(files[1]), portsOf(files[handedFiles:], said.Ports)) {
 					freeMemorySoon()
 				}

@@ -245,6 +245,9 @@ func (n *Private) Release(path string, killed bool) (cutOff bool) {
 	if f, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
 		defer f.Close()
 		now, err := report{f}.read()
+		if now.bytes[droppedAt] == droppedForRoom {
+			n.log.Warn("a container held too much of the gateway", "report", path, "cause", errShed)
+		}
 		if cutOff = err != nil || now.cutOff(); killed {
 			report{f}.set(abandonedAt, 1)
 		}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -18,7 +19,7 @@ import (
 // The gateway that serves the container holds a lock on it, so any agent can tell whether there is one.
 type report struct{ *os.File }
 
-// The bytes of a report. Each has one writer, and all but the first two are flags.
+// The bytes of a report. All but the first two are flags. A gateway that sheds a container sets two of an agent's.
 const (
 	stateAt     = iota // The gateway's: a state.
 	beatAt             // The gateway's: it changes while the gateway works for a container that has exited.
@@ -27,6 +28,9 @@ const (
 	abandonedAt        // An agent's: nobody waits for what the container sent.
 	reportSize
 )
+
+// droppedForRoom, at droppedAt, says that a live gateway dropped it. An agent of 0.4.0 takes it for any other value.
+const droppedForRoom = 2
 
 // state is how a container's TCP connections stand.
 type state byte
@@ -116,12 +120,15 @@ func (r reading) cutOff() bool {
 var (
 	errGatewayDied = errors.New("the node's network gateway died before all that it sent had arrived")
 	errGatewayHung = errors.New("the node's network gateway hung before all that it sent had arrived")
+	errShed        = fmt.Errorf("the node's network gateway reset its connections: over %d of them had stalled, when the gateway's %d MiB for buffers were full", fewStalled, fullAt>>20)
 	errUndelivered = errors.New("it had exited, but the end of what it sent over the network could not be delivered")
 )
 
 // outcome says, of a container that has exited, whether all that it sent has arrived, or that it is too early to tell.
 func (r reading) outcome() (known bool, _ error) {
 	switch s := r.state(); {
+	case r.bytes[droppedAt] == droppedForRoom:
+		return true, errShed
 	case r.bytes[droppedAt] != 0:
 		return true, errGatewayDied
 	case s == quiet, s == finished:

@@ -87,7 +87,7 @@ func (e *evidence) verdict() container.End {
 	case !e.endedByItself():
 		return e.interrupted()
 	case e.cutOff && e.Code != 0:
-		return withCode(nodeFault(errors.New("it failed after the node's network gateway had died")), e.Code)
+		return withCode(nodeFault(errors.New("it failed after the node's network gateway had died, or had reset its connections as too many of them stalled")), e.Code)
 	case e.unkept != nil:
 		return withCode(e.resultLost(), killedCode)
 	}

@@ -1,0 +1,21 @@
+# A few containers could fill the gateway
+
+**Found by** arithmetic, after one container's buffers had been bounded.
+
+**Cause.** Each container had a bound, and their sum had none.
+
+**Fix.** The gateway measures what the buffers hold, ten times a second, while they could hold over 96 MiB. Past that none grows. Past 224 MiB the container with the most stalled connections
+has them all reset. Its report says so first, so it can't succeed with bytes that were acknowledged and dropped. It goes by stalled connections and not by bytes, or one honest download with a large window would go first.
+
+| Not chosen | Why |
+| --- | --- |
+| Set aside each connection's worst case | A node would have about 1,100 connections in all, though most hold nothing |
+| One allowance of large buffers for all | Idle connections would take it, and slow every transfer |
+
+With three containers that each stall 1,000 downloads, a real gateway's sockets then held 145 MiB, and a fourth container's calls went through.
+
+**Cost.** Such a container runs again. With `network: tun`, about 500 stalled uploads of one container are enough. The looks take up to a tenth of the gateway's time.
+
+**Still open.** A container with up to 64 stalled connections is never reset, since a squeezed task has as many. Some dozens of those can still fill the gateway. UDP is not counted.
+
+**Tests.** `TestStalledContainersLeaveRoomInTheirGateway` used to add up the bounds, and now runs the gauge. `TestSeveralContainersStalledConnectionsLeaveTheGatewayToOthers` is on a kernel, with `SUBLET_TEST_STALLS`.

@@ -16,7 +16,8 @@ Dropping the rest from the session was passed over: the adapter and other schedu
 
 **Cost.** The refusals come as fast as the nodes answer. Until they are through, they take their team's share of the room.
 
-**Still open,** as `many-refused-tasks-idle-nodes`. The first form always ended the rest. But each refused task has a lane of its own, and a placement on a node passes every lane
-that shuns it: 6 ms with 20,000, in a model of the pool. That would stall the scheduler, so past 2,048 the rest stays. A cure needs tasks with the same refusers to share a lane.
+**Thousands of them.** Each refused task has a lane of its own, and a placement on a node passes every lane that shuns it: 6 ms with 20,000, in a model of the pool. So at first the rest stayed past 2,048,
+and nodes were idle again. Now only 256 such lanes of a team have a place in its line. The others wait on a bench, by priority and age, and the rest always ends.
+Sharing a lane among tasks with the same refusers was passed over: in a large pool each task meets them in another order. The cost is the team's own: a refused task can wait behind 256 that no node will take, until those fail.
 
-**Tests.** `TestRefusedSingleTasksAreEachAskedOnceAndLeaveTheNodeOpen`, and `TestThousandsOfRefusedSingleTasksLeaveTheNodeOpen`, which is expected to fail.
+**Tests.** `TestRefusedSingleTasksAreEachAskedOnceAndLeaveTheNodeOpen`, `TestThousandsOfRefusedSingleTasksLeaveTheNodeOpen` and `TestAPlacementPassesFewOfManyRefusedTasksWhichAllRunElsewhere`.

@@ -47,7 +47,8 @@ type lane struct {
 	stake      float64 // See weigh.
 	fresh      bool    // The index may hold a node for it.
 	inFresh    bool    // It is in Placer.fresh.
-	branch     *branch // Nil unless it is in the overflow.
+	branch     *branch // Nil unless it is in the overflow, or benched.
+	benched    bool
 }
 
 // place is a lane's place in line. It repeats what a search needs, so that a search stays in one array.
@@ -69,16 +70,20 @@ const (
 	maxIdleLanes = 4096
 	// frontLanes is how many lanes are weighed against each other for each node. It bounds the cost of a placement.
 	frontLanes = 32
+	// maxRefusedLanes bounds a team's lanes with Refusers that have a place, since every placement on a refuser must pass them.
+	maxRefusedLanes = 256
 )
 
 // line is a team's waiting tasks.
 type line struct {
-	lanes  map[laneKey]*lane
-	order  []place  // The first frontLanes lanes that hold tasks: by rank, then oldest head first.
-	behind overflow // The others.
-	busy   int      // Lanes that hold tasks.
-	issued int64
-	tasks  int
+	lanes   map[laneKey]*lane
+	order   []place  // The first frontLanes lanes that hold tasks: by rank, then oldest head first.
+	behind  overflow // The others.
+	bench   overflow // The lanes with Refusers that have no place yet. Invariant: it is empty unless refused is maxRefusedLanes.
+	refused int      // Those that have one.
+	busy    int      // Lanes that hold tasks.
+	issued  int64
+	tasks   int
 }
 
 func (q *line) enter(t *Ticket, key laneKey, front bool) *lane {
@@ -127,6 +132,14 @@ func (q *line) leave(t *Ticket) {
 
 // unseat takes a lane from its place. The caller seats it again, or fills the gap.
 func (q *line) unseat(l *lane) {
+	if l.benched {
+		q.bench.remove(l)
+		l.benched = false
+		return
+	}
+	if l.Refusers != nil {
+		q.refused--
+	}
 	if l.branch != nil {
 		q.behind.remove(l)
 		return
@@ -159,8 +172,26 @@ func (q *line) advance(l *lane) {
 	}
 }
 
-// seat gives a lane its place, at the front or behind.
+// unbench seats the first of the benched lanes if a place is free, and returns it, or else nil.
+func (q *line) unbench() *lane {
+	if q.bench.root == nil || q.refused == maxRefusedLanes {
+		return nil
+	}
+	next := q.bench.root.first.lane
+	q.unseat(next)
+	q.seat(next)
+	return next
+}
+
+// seat gives a lane its place, at the front or behind, or else benches it.
 func (q *line) seat(l *lane) {
+	if l.Refusers != nil {
+		if l.benched = q.refused == maxRefusedLanes; l.benched {
+			q.bench.insert(l)
+			return
+		}
+		q.refused++
+	}
 	at := q.search(l.place())
 	if root := q.behind.root; at == frontLanes || root != nil && comparePlaces(l.place(), root.first) > 0 {
 		q.behind.insert(l)

@@ -176,6 +176,8 @@ func (p *Placer[T]) Remove(t *Ticket) {
 	}
 	if l.team.leave(t); l.team.tasks == 0 {
 		p.rank(l.team)
+	} else if next := l.team.unbench(); next != nil {
+		p.freshen(next)
 	}
 	for i := len(p.claimed) - 1; l.claims > l.tasks; i-- {
 		if n := p.claimed[i]; n.claim == l {

@@ -12,13 +12,8 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-const (
-	// lastCall is how much longer it waits once there is no hope, for the grants that are on their way.
-	lastCall = 4 * time.Second
-	// quickRefusals is how many refused jobs and single tasks may wait before a refusal rests its node. Each has a lane, which
-	// every placement on its refusers must pass, so many more must not gather quickly.
-	quickRefusals = 2048
-)
+// lastCall is how much longer it waits once there is no hope, for the grants that are on their way.
+const lastCall = 4 * time.Second
 
 // refusers is the nodes that don't allow an image or a user. Each node decides for itself, by its settings, so each is asked once
 // on a link, and a task fails only once no other is left to ask. The tasks of a listed job share one.
@@ -54,9 +49,7 @@ func (c *Core) disallow(now mono.Time, t *task, by *session.Node) {
 		heap.Push(&c.refusedTasks, backoff{t, now.Add(lastCall)})
 	}
 	r.Add(by.Index, by.Grant.Version.Epoch)
-	if len(c.refusedTasks) <= quickRefusals {
-		c.link.Wake(now, by)
-	}
+	c.link.Wake(now, by)
 	c.weigh(now, t)
 }
 

@@ -1,7 +1,6 @@
 package queue
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	"sublet.example/sublet/internal/batch/retry"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -115,11 +113,26 @@ func TestThousandsOfRefusedSingleTasksLeaveTheNodeOpen(t *testing.T) {
 	for i := range tasks {
 		w.submit(spec(i))
 	}
-	var broken error
-	if w.settle(); w.link.Node("n").Free().IsZero() && len(w.running()) == 0 {
-		broken = fmt.Errorf("the node is idle and closed, after %d of %d refusals", len(w.order), tasks)
+	if w.settle(); w.link.Node("n").Free().IsZero() || len(w.order) != tasks {
+		t.Errorf("the node has %v free, after %d of %d refusals", w.link.Node("n").Free(), len(w.order), tasks)
 	}
-	knownbug.Shows(t, "many-refused-tasks-idle-nodes", "idle and closed", broken)
+}
+
+func TestEachOfThousandsOfRefusedTasksRunsOnANodeThatAllowsIt(t *testing.T) {
+	w := newWorld(t, 32)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.lend("willing", 2, 0, false)
+	const tasks = 2000
+	spec := queuetest.JobSpec()
+	for i := range tasks {
+		w.submit(spec(i))
+	}
+	w.settle()
+	w.lend("willing", 3, tasks, false)
+	if w.settleFor(10 * time.Second); len(w.running()) != tasks {
+		t.Errorf("%d run: %+v", len(w.running()), w.Counts())
+	}
 }
 
 func TestWhatEveryNodeRefusedFailsWhileTheyAreFull(t *testing.T) {

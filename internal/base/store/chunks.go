@@ -18,12 +18,13 @@ import (
 	"sublet.example/sublet/container"
 )
 
-// A chunk's folder has copies of it, under random names that are never used again. So a delete that arrives late can't
+// A chunk's folder has copies of it, under random names that are never used again, and that end in its size. So a delete that arrives late can't
 // remove a later upload. Beside a copy there may be a mark that retires it: tasks still read it, but no new one may count on it.
 // Another mark has the time since which no scheduler has seen a use of the chunk, so that this outlasts a change of leader.
 const (
 	inputsDir   = "v1/inputs"
 	retiredMark = ".retired"
+	sizeMark    = "-"
 	idleMark    = "idle." // Unix seconds follow.
 )
 
@@ -43,6 +44,12 @@ func PlaceOf(pool, team string, chunk container.Chunk) ChunkPlace {
 func (p ChunkPlace) Chunk() container.Chunk {
 	digest, _, _ := strings.Cut(path.Base(string(p)), "-")
 	return container.Chunk(digest)
+}
+
+// Team returns what all of one team's places have in common.
+func (p ChunkPlace) Team() string {
+	_, team, _ := strings.Cut(path.Base(string(p)), "-")
+	return team
 }
 
 func (p ChunkPlace) object(name string) string { return string(p) + "/" + name }
@@ -79,6 +86,18 @@ func (s *Store) HasChunk(ctx context.Context, storeID string, at ChunkPlace) (bo
 	return has && err == nil, err
 }
 
+// ChunkSize returns a chunk's size, or the largest there is if 0.4.0 stored it.
+func (s *Store) ChunkSize(ctx context.Context, at ChunkPlace) (int, error) {
+	names, err := s.bucket.List(ctx, string(at))
+	for _, name := range copies(names) {
+		_, text, _ := strings.Cut(name, sizeMark)
+		if size, err := strconv.Atoi(text); err == nil {
+			return size, nil
+		}
+	}
+	return container.MaxChunk, err
+}
+
 // MarkIdle returns the time of its first call since HasChunk last found the chunk, on any scheduler.
 func (s *Store) MarkIdle(ctx context.Context, storeID string, at ChunkPlace) (since time.Time, _ error) {
 	names, err := s.bucket.List(ctx, string(at))
@@ -100,7 +119,7 @@ func (s *Store) MarkIdle(ctx context.Context, storeID string, at ChunkPlace) (si
 
 // PutChunk adds a copy, if the store has that id. Only a folder must wait to hear of one, since its mount may have failed.
 func (s *Store) PutChunk(ctx context.Context, storeID string, at ChunkPlace, content []byte) error {
-	name := at.object(rand.Text())
+	name := at.object(rand.Text() + sizeMark + strconv.Itoa(len(content)))
 	if s.folder == "" && storeID == "" {
 		return s.putBytes(ctx, name, content)
 	}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/mono"
 )
@@ -53,6 +54,8 @@ type Queue interface {
 
 // Keeper serves one term of a pool's leading scheduler. It is safe for concurrent use.
 type Keeper struct {
+	Quota grant.Bytes // Of each team. It may be set before the first call.
+
 	open   Opener
 	opened atomic.Pointer[store.Store]
 	pool   string
@@ -61,6 +64,7 @@ type Keeper struct {
 	mu      sync.Mutex
 	uses    map[store.ChunkPlace]use
 	storeID string
+	accounts
 }
 
 type use struct {
@@ -71,7 +75,10 @@ type use struct {
 
 // NewKeeper takes a nil Opener if there is no store.
 func NewKeeper(open Opener, pool string, queue Queue) *Keeper {
-	return &Keeper{open: open, pool: pool, queue: queue, uses: map[store.ChunkPlace]use{}}
+	return &Keeper{
+		Quota: DefaultQuota, open: open, pool: pool, queue: queue, uses: map[store.ChunkPlace]use{},
+		accounts: accounts{charges: map[store.ChunkPlace]charge{}, byTeam: map[string]grant.Bytes{}},
+	}
 }
 
 // Expect takes the store's id from a broker. An empty one, as from a broker that has just started, replaces no other.
@@ -139,14 +146,17 @@ func (k *Keeper) Has(ctx context.Context, team string, chunk container.Chunk) (b
 	return has, err
 }
 
-// Put stores content whose digest the caller has checked.
+// Put stores content whose digest the caller has checked, if it fits the team's quota.
 func (k *Keeper) Put(ctx context.Context, team string, chunk container.Chunk, content []byte) error {
 	if has, err := k.Has(ctx, team, chunk); has || err != nil {
 		return err
 	}
 	at := store.PlaceOf(k.pool, team, chunk)
 	release := k.hold(at)
-	err := k.opened.Load().PutChunk(ctx, k.expected(), at, content)
+	err := k.admit(ctx, at, len(content))
+	if err == nil {
+		err = k.opened.Load().PutChunk(ctx, k.expected(), at, content)
+	}
 	release(err == nil)
 	return err
 }
@@ -189,6 +199,7 @@ func (k *Keeper) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	k.refundMissing(places)
 	var named map[container.Chunk]bool
 	if len(places) > 0 {
 		named, err = k.queue.NamedChunks()
@@ -259,5 +270,11 @@ func (k *Keeper) delete(ctx context.Context, s *store.Store, at store.ChunkPlace
 	if k.knows(at) { // It has been used again.
 		return nil
 	}
-	return remove()
+	if err := remove(); err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.refundLocked(at)
+	return nil
 }

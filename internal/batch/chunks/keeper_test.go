@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/base/store/bucket"
 )
@@ -190,5 +189,27 @@ func TestOneTeamCantFillTheStoreWithInputs(t *testing.T) {
 			broken = nil
 		}
 	}
-	knownbug.Shows(t, "staged-inputs-have-no-quota", "^it staged a TiB", broken)
+	if broken != nil {
+		t.Error(broken)
+	}
+}
+
+func TestATeamsQuotaOutlastsItsLeaderAndComesBackWithTheSweep(t *testing.T) {
+	lead(t, func(l *leader) {
+		put := func(team, content string) error {
+			l.Quota = 3 * leastCharge
+			return l.Put(context.Background(), team, container.ChunkOf([]byte(content)), []byte(content))
+		}
+		l.check(errors.Join(put("etl", "a"), put("etl", "b")))
+		l.shortTerms(time.Hour)
+		l.check(errors.Join(put("etl", "c"), put("etl", "a"), put("search", "d")))
+		if err := put("etl", "d"); !errors.Is(err, ErrOverQuota) {
+			t.Errorf("a fourth chunk: %v", err)
+		}
+		for range 2 {
+			time.Sleep(Grace + time.Minute)
+			l.check(l.sweep(context.Background()))
+		}
+		l.check(errors.Join(put("etl", "d"), put("etl", "e"), put("etl", "f")))
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/client"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/metrics"
@@ -29,6 +30,8 @@ type schedulerCmd struct {
 	Metrics string `default:"127.0.0.1:7419" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz; off loopback, to viewers over TLS (default: ${default})."`
 	Standby bool   `help:"Without --replicas: wait until --data is free and the pool's scheduler is dead, then take over."`
 
+	InputQuota string `default:"512Gi" placeholder:"SIZE" help:"The most that one team's inputs may take of the store (default: ${default})."`
+
 	Replicas []raftlog.Peer `placeholder:"NAME=HOST:PORT" help:"The pool's three or five schedulers, this one included, which each keep a copy of the queue. Without it there is one copy."`
 	Name     string         `help:"Which of --replicas this is. The default is the name in its certificate."`
 	Zone     string         `placeholder:"NAME" help:"Its zone. 'sublet schedulers' says what the loss of each would cost."`
@@ -40,7 +43,12 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return badInput(err)
 	}
+	quota, err := grant.ParseBytes(c.InputQuota)
+	if err != nil || quota <= 0 {
+		return badInput(fmt.Errorf("--input-quota: %q must be a size above zero, such as 512Gi", c.InputQuota))
+	}
 	options := server.Options{
+		InputQuota:  quota,
 		Dir:         c.Data,
 		Client:      client.Options{Pool: c.Pool, Brokers: c.Brokers, TLS: credentials.ClientTLS(), Standby: c.Standby},
 		Credentials: credentials,

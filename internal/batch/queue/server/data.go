@@ -70,7 +70,7 @@ func storeError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, chunks.ErrNoStore):
+	case errors.Is(err, chunks.ErrNoStore), errors.Is(err, chunks.ErrOverQuota):
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, chunks.ErrMissing):
 		return &apipb.FieldError{Field: "chunks", Problem: err.Error()}

@@ -56,6 +56,7 @@ type Options struct {
 	Listener    net.Listener     // For the API. Optional for a lone scheduler. Run closes it.
 	Credentials *pki.Credentials // For the API.
 	Store       chunks.Opener    // Optional: the cluster's store, for large inputs.
+	InputQuota  grant.Bytes      // Optional: how much each team may have there.
 	Observer    queue.Observer   // Optional. Its methods must not call the Scheduler.
 	Logger      *slog.Logger     // Optional.
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,6 +93,7 @@ func (s *Scheduler) newTerm(number uint64, core *queue.Core, head *pb.Head) (*te
 	t.from = core.Mark()
 	t.collector = collect.New(collect.Options{Queue: t, Brokers: func() *client.Brokers { return s.outputs() }, DiskSpace: t.dataSpace})
 	t.chunks = chunks.NewKeeper(s.options.Store, s.options.Client.Pool, t)
+	t.chunks.Quota = cmp.Or(s.options.InputQuota, chunks.DefaultQuota)
 	options := s.options.Client
 	options.Observer, options.Logger = s.options.Observer, s.options.Logger
 	var err error

@@ -140,7 +140,8 @@ func (l *Ledger) attached(s slot, a *Attach, sameMemory bool) Attached {
 		}
 	}
 	if slices.Sort(out.Running); len(out.Running) > 0 {
-		out.GoneWithin = max(l.leasesEnd(), l.head.coldLeasesGone()) - l.head.Now.At
+		gone := cmp.Or(l.nodes.at(s).LostAt, l.leasesEnd()) // While that wait runs, no lease has been renewed.
+		out.GoneWithin = max(gone, l.head.coldLeasesGone(), l.head.Now.At) - l.head.Now.At
 	}
 	return out
 }

@@ -71,11 +71,11 @@ func TestAnUnprobedServiceThatOnlyJustMeetsItsTargetAloneMeetsItBesideBatch(t *t
 }
 
 func TestAWipedNodeLendsAgainSoonAfterTheLastFault(t *testing.T) {
-	if _, err := Draw(881666).WithoutOvercommit().Run(t.Context(), Options{}); err != nil {
-		t.Error(err)
+	for _, seed := range []uint64{881666, 901608} {
+		if _, err := Draw(seed).WithoutOvercommit().Run(t.Context(), Options{}); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
-	_, err := Draw(901608).WithoutOvercommit().Run(t.Context(), Options{})
-	knownbug.Shows(t, "wiped-node-returns-late", "^no recovery: the scheduler has no grant of epoch ", err)
 }
 
 func TestTheEnvelopeAloneKeepsThePromisesUnderAHostilePlanner(t *testing.T) {

@@ -128,6 +128,7 @@ func (n *Node) Scheduler(e *history.Event) {
 // Finish makes the checks that wait for the end of the run, and returns all that was found.
 func (n *Node) Finish(end time.Duration) *Findings {
 	n.endDisturbances(history.Forever)
+	n.checkDoubtfulStarts(0)
 	n.checkLost(end)
 	if n.stopped() {
 		n.down += n.within(end) - n.within(n.stoppedAt)
@@ -158,6 +159,7 @@ func (n *Node) changed(e *history.Event) {
 	switch {
 	case n.stopped() && !wasStopped:
 		n.stoppedAt = e.At
+		n.checkDoubtfulStarts(0)
 		n.endDisturbances(history.Forever)
 	case wasStopped && !n.stopped():
 		n.down += n.within(e.At) - n.within(n.stoppedAt)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/lab/judge/history"
 )
@@ -24,8 +25,17 @@ type overcommit struct {
 	// Steps in a row in which the node had containers, and in which they got under a third of their requests.
 	occupiedSteps, slowSteps int
 
+	doubtful []doubtfulStart // In the step that has yet to be recorded.
+
 	secondIdle grant.MilliCPU // The sum over this second's steps.
 	agentDown  bool           // In any of them.
+}
+
+// doubtfulStart is one that no earlier step had room for. The step in which it came may show that a service had just left.
+type doubtfulStart struct {
+	id              container.ID
+	at              time.Duration
+	allocated, idle grant.MilliCPU
 }
 
 // Calm reports whether services that leave so much idle use under two thirds of the node.
@@ -46,6 +56,7 @@ func (n *Node) stepOvercommit(s *history.Step) {
 		return
 	}
 	o, speed, occupied := &n.overcommit, millionths(s.Speed), len(n.lives.running) > 0
+	n.checkDoubtfulStarts(s.Idle.CPU)
 	o.idle[o.steps%reactionSteps] = s.Idle.CPU
 	copy(o.speeds[:], o.speeds[1:])
 	o.speeds[len(o.speeds)-1] = speed
@@ -77,18 +88,28 @@ func (n *Node) checkShares(at time.Duration, owed bool) {
 	}
 }
 
-// checkOvercommit fires overlent for a start that no moment of the last 2 s had room for. It comes after the start is counted.
+// checkOvercommit notes a start that no step of the last 2 s had room for. It comes after the start is counted.
 func (n *Node) checkOvercommit(e *history.Event) {
 	o := &n.overcommit
 	if o.steps < reactionSteps {
 		return
 	}
 	if idle, allocated := slices.Max(o.idle[:]), n.grant.allocated.CPU; allocated > n.MayLend(idle) {
-		n.violate(Overlent, e.At, "%q took allocations to %v cores, and at most %v had been idle for 2 s", e.ID, allocated, idle)
+		o.doubtful = append(o.doubtful, doubtfulStart{e.ID, e.At, allocated, idle})
 	}
 	if n.squeezed() && n.OnSqueezedStart != nil {
 		n.OnSqueezedStart(e.At)
 	}
+}
+
+// checkDoubtfulStarts fires overlent for those that their own step, in which so much was idle, had no room for either.
+func (n *Node) checkDoubtfulStarts(idle grant.MilliCPU) {
+	for _, s := range n.overcommit.doubtful {
+		if s.allocated > n.MayLend(idle) {
+			n.violate(Overlent, s.at, "%q took allocations to %v cores, and at most %v had been idle for 2 s", s.id, s.allocated, max(s.idle, idle))
+		}
+	}
+	n.overcommit.doubtful = nil
 }
 
 // squeezed reports whether admitted work is short of its minimum share, and the node has had the time to see that. The means are

@@ -45,8 +45,15 @@ func (m *Machine) readContainers() {
 			for _, denied := range b.lives[i].denial.seconds {
 				sum += denied
 			}
-			b.list[i].Denied, b.lives[i].denial.seconds[next] = duration(float64(sum)), 0
-			b.list[i].WaitingSince = host.WaitingSince(m.Now(), &b.list[i], b.list[i].WaitingSince)
+			k, d := &b.list[i], &b.lives[i].denial
+			k.Denied = duration(float64(sum))
+			k.WaitingSince = host.WaitingSince(m.Now(), k, k.WaitingSince, func(seconds int) (denied float64) {
+				for ago := range seconds {
+					denied += float64(d.seconds[(b.second+60-ago)%60])
+				}
+				return denied
+			})
+			d.seconds[next] = 0
 		}
 	}
 	b.second = next

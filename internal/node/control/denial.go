@@ -28,7 +28,7 @@ type denial struct {
 // report fills in what a container was denied, and since when it has been waiting.
 func (d *denial) report(now mono.Time, k *host.Container) {
 	k.Denied = d.lastMinute(now)
-	d.waitingSince = host.WaitingSince(now, k, d.waitingSince)
+	d.waitingSince = host.WaitingSince(now, k, d.waitingSince, d.since)
 	k.WaitingSince = d.waitingSince
 }
 
@@ -44,14 +44,18 @@ func (d *denial) lastMinute(now mono.Time) time.Duration {
 	return min(d.shortfall.lastMinute(now), time.Duration(float64(d.seen.lastMinute(now))/(1-unseenShare)))
 }
 
+// since returns the seconds denied from the start of the second that was so many before the last mark.
+func (d *denial) since(ago int) float64 {
+	return min(d.shortfall.since(int64(ago)), d.seen.since(int64(ago))/(1-unseenShare))
+}
+
 // neededSpeed is the most that the container needs from now on, for any minute of its life that has begun to give it a third.
 func (d *denial) neededSpeed(now mono.Time, age time.Duration) (speed float64) {
 	const allowed = 37.5 // Seconds of a minute. The envelope evicts at 38.9.
 	d.seen.mark(now)
 	d.shortfall.mark(now)
-	for ago := int64(1); ago <= min(56, int64(age/time.Second)); ago++ {
-		denied := min(d.shortfall.since(ago), d.seen.since(ago)/(1-unseenShare))
-		speed = max(speed, 1-(allowed-denied)/float64(60-ago))
+	for ago := 1; ago <= min(56, int(age/time.Second)); ago++ {
+		speed = max(speed, 1-(allowed-d.since(ago))/float64(60-ago))
 	}
 	return speed
 }

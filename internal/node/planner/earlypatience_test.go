@@ -1,13 +1,11 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 )
 
 func TestPatienceCountsFromWhenAContainerFellBehind(t *testing.T) {
@@ -21,9 +19,7 @@ func TestPatienceCountsFromWhenAContainerFellBehind(t *testing.T) {
 	if !k.Waiting() {
 		t.Fatalf("it does not wait: %+v", k)
 	}
-	var broken error
-	if early := surge.Sub(k.WaitingSince); early > time.Second {
-		broken = fmt.Errorf("it has waited since %v before the surge", early)
+	if early := surge.Sub(k.WaitingSince); early.Abs() > time.Second {
+		t.Errorf("it has waited since %v before the surge", early)
 	}
-	knownbug.Shows(t, "patience-starts-early", `since [\d.]+s before`, broken)
 }

@@ -70,11 +70,19 @@ func (h *Host) Advance() {
 			if h.Now.Sub(k.Started) > time.Minute {
 				k.Denied -= *oldest
 			}
-			k.WaitingSince = host.WaitingSince(h.Now, k, k.WaitingSince)
+			k.WaitingSince = host.WaitingSince(h.Now, k, k.WaitingSince, h.deniedIn)
 		case k.Phase == host.Dying && k.ID != h.Stuck && h.Now.Sub(k.Since) >= h.FreeTime:
 			k.Phase, k.Since, k.Memory = host.Gone, h.Now, 0
 		}
 	}
+}
+
+// deniedIn returns what a container was denied in so many seconds before this step.
+func (h *Host) deniedIn(seconds int) (denied float64) {
+	for ago := range seconds * int(time.Second/host.Step) {
+		denied += h.denied[(int(h.Now.Sub(0)/host.Step)+len(h.denied)-1-ago)%len(h.denied)].Seconds()
+	}
+	return denied
 }
 
 // Speed returns the share of its request that each container gets now.

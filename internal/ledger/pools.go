@@ -26,6 +26,7 @@ type Pool struct {
 	Forgotten, Confirmed, Head uint64
 	Ended                      container.Tally // For people. No rule reads it.
 	KilledCPUMillis            uint64          // Likewise: the CPU time of the containers that were killed, since Format4.
+	DeliveredCPUMillis         uint64          // That of the others, since Format5.
 	Mark                       uint64          // Format 2. The highest of its heartbeats'. No rule may read it, as a snapshot of 0.2.0 lacks it.
 }
 
@@ -97,7 +98,8 @@ func (l *Ledger) Pools() []PoolStatus {
 		out[i] = PoolStatus{
 			Name: p.Name, Session: p.Session, LastBeat: p.LastBeat.At,
 			Alive: p.LastBeat.Era == now.Era && now.At-p.LastBeat.At <= SessionLife,
-			Head:  p.Head, Confirmed: p.Confirmed, Live: l.streams[i].live, Ended: p.Ended, KilledCPUMillis: p.KilledCPUMillis, Backlogged: l.backlogged(&p),
+			Head:  p.Head, Confirmed: p.Confirmed, Live: l.streams[i].live, Ended: p.Ended, Backlogged: l.backlogged(&p),
+			KilledCPUMillis: p.KilledCPUMillis, DeliveredCPUMillis: p.DeliveredCPUMillis,
 		}
 	}
 	return out

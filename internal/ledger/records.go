@@ -207,9 +207,13 @@ func (l *Ledger) change(c *Change) Verdict {
 func (l *Ledger) end(node, s slot, e container.End) {
 	r := l.finish(node, s, container.Ended)
 	r.setEnd(e)
-	l.head.Pools[r.pool].Ended.Count(e.Reason)
-	if e.Reason.Kill() && l.Format() >= Format4 {
-		l.head.Pools[r.pool].KilledCPUMillis += uint64(max(0, e.Usage.CPU.Milliseconds()))
+	pool, used := &l.head.Pools[r.pool], uint64(max(0, e.Usage.CPU.Milliseconds()))
+	pool.Ended.Count(e.Reason)
+	switch killed := e.Reason.Kill(); {
+	case killed && l.Format() >= Format4:
+		pool.KilledCPUMillis += used
+	case !killed && l.Format() >= Format5:
+		pool.DeliveredCPUMillis += used
 	}
 }
 

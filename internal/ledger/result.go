@@ -51,16 +51,16 @@ type Result struct {
 
 // PoolStatus is the state of a pool's session and of its stream of ends.
 type PoolStatus struct {
-	Name            string
-	Session         uint64
-	Alive           bool
-	LastBeat        time.Duration // On the ledger's clock: when the newest counted heartbeat was heard.
-	Head            uint64        // The number of the newest end.
-	Confirmed       uint64
-	Live            int // Intents and running containers.
-	Ended           container.Tally
-	KilledCPUMillis uint64
-	Backlogged      bool // Its unconfirmed ends are at their bound.
+	Name                                string
+	Session                             uint64
+	Alive                               bool
+	LastBeat                            time.Duration // On the ledger's clock: when the newest counted heartbeat was heard.
+	Head                                uint64        // The number of the newest end.
+	Confirmed                           uint64
+	Live                                int // Intents and running containers.
+	Ended                               container.Tally
+	KilledCPUMillis, DeliveredCPUMillis uint64
+	Backlogged                          bool // Its unconfirmed ends are at their bound.
 }
 
 // Attached answers an Attach.

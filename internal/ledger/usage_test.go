@@ -29,10 +29,10 @@ func TestARecordGivesBackAnyUsageAndHoldsAnOrdinaryOneItself(t *testing.T) {
 	}
 }
 
-func TestAPoolCountsTheCPUOfItsKillsOnceEveryMemberWould(t *testing.T) {
+func TestAPoolCountsTheCPUOfItsEndsOnceEveryMemberWould(t *testing.T) {
 	r := newRig(DefaultLimits)
 	node := r.attach("n")
-	for _, id := range []container.ID{"before the upgrade", "killed", "finished"} {
+	for _, id := range []container.ID{"before the upgrade", "killed", "finished", "delivered", "lost"} {
 		r.allocate(id, node)
 	}
 	r.head.Format = Format3
@@ -44,4 +44,7 @@ func TestAPoolCountsTheCPUOfItsKillsOnceEveryMemberWould(t *testing.T) {
 	end("killed", container.Drained, Format4)
 	end("finished", container.Exited, Format4)
 	equal(t, "milliseconds", r.head.Pools[0].KilledCPUMillis, 1000)
+	end("delivered", container.Exited, Format5)
+	end("lost", container.NodeLost, Format5)
+	equal(t, "milliseconds delivered", r.head.Pools[0].DeliveredCPUMillis, 1000)
 }

@@ -125,7 +125,8 @@ func poolTo(p broker.PoolView) *pb.Pool {
 	return &pb.Pool{
 		Name: p.Name, Totals: totalsTo(p.Totals), SessionNumber: p.Session, SchedulerAlive: p.Alive,
 		Containers: uint32(p.Live), UnconfirmedEnds: p.Head - p.Confirmed, Ends: endsTo(p.Ended), Backlogged: p.Backlogged,
-		InPolicy: p.InPolicy, Cordoned: p.Rules.Cordon, Stopped: p.Rules.Stop, Halted: p.Halted, KilledCpuMs: p.KilledCPUMillis,
+		InPolicy: p.InPolicy, Cordoned: p.Rules.Cordon, Stopped: p.Rules.Stop, Halted: p.Halted,
+		KilledCpuMs: p.KilledCPUMillis, DeliveredCpuMs: p.DeliveredCPUMillis,
 		Total:  apipb.ResourcesTo(grant.Resources(p.Rules.Total)),
 		HoldMs: uint32(p.Rules.Lease.Hold.Milliseconds()), ExpiryMs: uint32(p.Rules.Lease.Expiry.Milliseconds()),
 	}
@@ -157,6 +158,7 @@ func mergePools(pools, theirs []*pb.Pool) []*pb.Pool {
 			pools[i].Ends[reason] = max(pools[i].Ends[reason], n)
 		}
 		pools[i].KilledCpuMs = max(pools[i].GetKilledCpuMs(), t.GetKilledCpuMs())
+		pools[i].DeliveredCpuMs = max(pools[i].GetDeliveredCpuMs(), t.GetDeliveredCpuMs())
 		pools[i].Halted = pools[i].GetHalted() || t.GetHalted()
 		pools[i].SchedulerAlive = pools[i].GetSchedulerAlive() || t.GetSchedulerAlive()
 	}

@@ -49,7 +49,7 @@ func poolTo(p ledger.Pool) *pb.Pool {
 	return &pb.Pool{
 		Name: p.Name, Session: p.Session, OpenedAt: int64(p.OpenedAt), LastBeat: stampTo(p.LastBeat),
 		Forgotten: p.Forgotten, Confirmed: p.Confirmed, Head: p.Head, Ended: tallyTo(p.Ended), Mark: p.Mark,
-		KilledCpuMs: p.KilledCPUMillis,
+		KilledCpuMs: p.KilledCPUMillis, DeliveredCpuMs: p.DeliveredCPUMillis,
 	}
 }
 
@@ -57,7 +57,7 @@ func poolFrom(m *pb.Pool) ledger.Pool {
 	return ledger.Pool{
 		Name: m.GetName(), Session: m.GetSession(), OpenedAt: time.Duration(m.GetOpenedAt()), LastBeat: stampFrom(m.GetLastBeat()),
 		Forgotten: m.GetForgotten(), Confirmed: m.GetConfirmed(), Head: m.GetHead(), Ended: tallyFrom(m.GetEnded()), Mark: m.GetMark(),
-		KilledCPUMillis: m.GetKilledCpuMs(),
+		KilledCPUMillis: m.GetKilledCpuMs(), DeliveredCPUMillis: m.GetDeliveredCpuMs(),
 	}
 }
 

@@ -45,7 +45,7 @@ func resultFrom(m *pb.Result) *ledger.Result {
 func poolStatusTo(p ledger.PoolStatus) *pb.PoolStatus {
 	return &pb.PoolStatus{
 		Name: p.Name, Session: p.Session, Alive: p.Alive, LastBeat: int64(p.LastBeat), Head: p.Head, Confirmed: p.Confirmed,
-		Live: int64(p.Live), Ended: tallyTo(p.Ended), Backlogged: p.Backlogged, KilledCpuMs: p.KilledCPUMillis,
+		Live: int64(p.Live), Ended: tallyTo(p.Ended), Backlogged: p.Backlogged, KilledCpuMs: p.KilledCPUMillis, DeliveredCpuMs: p.DeliveredCPUMillis,
 	}
 }
 
@@ -53,7 +53,7 @@ func poolStatusFrom(m *pb.PoolStatus) ledger.PoolStatus {
 	return ledger.PoolStatus{
 		Name: m.GetName(), Session: m.GetSession(), Alive: m.GetAlive(), LastBeat: time.Duration(m.GetLastBeat()),
 		Head: m.GetHead(), Confirmed: m.GetConfirmed(), Live: int(m.GetLive()), Ended: tallyFrom(m.GetEnded()), Backlogged: m.GetBacklogged(),
-		KilledCPUMillis: m.GetKilledCpuMs(),
+		KilledCPUMillis: m.GetKilledCpuMs(), DeliveredCPUMillis: m.GetDeliveredCpuMs(),
 	}
 }
 

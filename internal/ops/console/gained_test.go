@@ -9,7 +9,6 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/lab/judge/history"
 	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/internal/lab/simnode"
@@ -49,6 +48,11 @@ batch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 8Gi, median: 10s}]
 		if node.At()%SampleEvery == 0 {
 			s := status("c", 0, 0, "p")
 			s.Totals.Nodes, s.Totals.Batch = 1, apipb.ResourcesTo(decision.Usage.Batch)
+			for _, k := range node.Containers() { // As the ledger sums their ends.
+				if k.Phase == host.Gone {
+					s.Pools[0].DeliveredCpuMs += uint64(k.End.Usage.CPU.Milliseconds())
+				}
+			}
 			h.Record(epoch.Add(node.At()), s)
 		}
 	}
@@ -68,12 +72,17 @@ batch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 8Gi, median: 10s}]
 	}
 	gained, err := strconv.ParseFloat(answers(&h, "p")[0].Figure, 64)
 	used := (tasks * each).Hours()
-	if err != nil || gained < 0.9*used {
+	if err != nil || gained < 0.9*used || gained > 1.1*used {
 		t.Fatalf("it gained %v of %v core-hours: %v", gained, used, err)
 	}
-	var broken error
-	if gained > 1.1*used {
-		broken = fmt.Errorf("it says %v core-hours, for tasks of %v", gained, used)
+}
+
+func TestWorkOnANodeThatWasLostIsNoGain(t *testing.T) {
+	var h History
+	for sample := range 100 {
+		s := fleetAt(sample, 0)
+		s.Pools[0].KilledCpuMs, s.Pools[0].DeliveredCpuMs = 0, 0 // A lost node can't say what its containers had used.
+		h.Record(epoch.Add(time.Duration(sample)*SampleEvery), s)
 	}
-	knownbug.Shows(t, "work-gained-too-high", "for tasks of", broken)
+	wantAnswers(t, &h, "|0|core-hours", "|0|core-hours", "", "")
 }

@@ -63,15 +63,18 @@ func (p *point) add(o point) {
 
 func (p *point) mean(sum grant.Resources) grant.Resources { return sum.Scale(1 / float64(p.samples)) }
 
+// usedCPU is the milliseconds that containers had used when they ended.
+type usedCPU struct{ delivered, killed uint64 }
+
 // track is the past of one pool, or of the fleet.
 type track struct {
-	points          [len(windows)][]point // Oldest first, and none older than its window.
-	ends            container.Tally       // The ledger's counts, as of at.
-	killedCPUMillis uint64                // Likewise.
-	at              time.Time
+	points [len(windows)][]point // Oldest first, and none older than its window.
+	ends   container.Tally       // The ledger's counts, as of at.
+	used   usedCPU               // Likewise.
+	at     time.Time
 }
 
-func (t *track) record(now time.Time, totals *pb.Totals, ends container.Tally, killedCPUMillis uint64) {
+func (t *track) record(now time.Time, totals *pb.Totals, ends container.Tally, used usedCPU) {
 	sample := point{
 		first: now, last: now, samples: 1, sum: explain.SplitOf(totals),
 		median: explain.Pressure(totals, 0.5), tail: explain.Pressure(totals, 0.99),
@@ -85,10 +88,11 @@ func (t *track) record(now time.Time, totals *pb.Totals, ends container.Tally, k
 	if !t.at.IsZero() {
 		sample.covers = now.Sub(t.at)
 	}
-	if sample.covers > 0 && sample.covers <= longestPause { // Nothing is known of the work in a gap, so its losses are left out too.
-		sample.outcome = outcomeOf(now, sample.covers, totals, max(killedCPUMillis, t.killedCPUMillis)-t.killedCPUMillis)
+	used = usedCPU{max(used.delivered, t.used.delivered), max(used.killed, t.used.killed)}
+	if sample.covers > 0 && sample.covers <= longestPause { // The figures are for the time that was seen.
+		sample.outcome = outcomeOf(now, sample.covers, totals, usedCPU{used.delivered - t.used.delivered, used.killed - t.used.killed})
 	}
-	t.at, t.killedCPUMillis = now, max(killedCPUMillis, t.killedCPUMillis)
+	t.at, t.used = now, used
 	for i, w := range windows {
 		points := t.points[i]
 		if w.continues(points, now) {
@@ -115,14 +119,14 @@ func (h *History) Record(now time.Time, s *pb.GetStatusResponse) {
 	if h.tracks == nil || h.cluster != s.GetCluster() {
 		h.cluster, h.tracks = s.GetCluster(), map[string]*track{}
 	}
-	record := func(name string, totals *pb.Totals, ends container.Tally, killedCPUMillis uint64) {
+	record := func(name string, totals *pb.Totals, ends container.Tally, used usedCPU) {
 		if h.tracks[name] == nil {
 			h.tracks[name] = new(track)
 		}
-		h.tracks[name].record(now, totals, ends, killedCPUMillis)
+		h.tracks[name].record(now, totals, ends, used)
 	}
 	var fleet container.Tally
-	var killedCPUMillis uint64
+	var all usedCPU
 	for _, p := range s.GetPools() {
 		var ends container.Tally
 		for name, n := range p.GetEnds() {
@@ -130,10 +134,11 @@ func (h *History) Record(now time.Time, s *pb.GetStatusResponse) {
 			ends[reason] += n
 			fleet[reason] += n
 		}
-		killedCPUMillis += p.GetKilledCpuMs()
-		record(p.GetName(), p.GetTotals(), ends, p.GetKilledCpuMs())
+		used := usedCPU{p.GetDeliveredCpuMs(), p.GetKilledCpuMs()}
+		all = usedCPU{all.delivered + used.delivered, all.killed + used.killed}
+		record(p.GetName(), p.GetTotals(), ends, used)
 	}
-	record("", s.GetTotals(), fleet, killedCPUMillis)
+	record("", s.GetTotals(), fleet, all)
 	maps.DeleteFunc(h.tracks, func(_ string, t *track) bool { return !t.at.Equal(now) })
 }
 

@@ -28,10 +28,10 @@ type sentHistory struct {
 }
 
 type sentTrack struct {
-	Points          [len(windows)][]sentPoint
-	Ends            []uint64
-	KilledCPUMillis uint64
-	Age             time.Duration
+	Points                              [len(windows)][]sentPoint
+	Ends                                []uint64
+	KilledCPUMillis, DeliveredCPUMillis uint64
+	Age                                 time.Duration
 }
 
 type sentPoint struct {
@@ -53,7 +53,7 @@ func (h *History) export(now time.Time) sentHistory {
 	all := sentHistory{h.cluster, map[string]sentTrack{}}
 	for name, t := range h.tracks {
 		ends := t.ends
-		sent := sentTrack{Ends: ends[:], KilledCPUMillis: t.killedCPUMillis, Age: now.Sub(t.at)}
+		sent := sentTrack{Ends: ends[:], KilledCPUMillis: t.used.killed, DeliveredCPUMillis: t.used.delivered, Age: now.Sub(t.at)}
 		for i, points := range t.points {
 			for _, p := range points {
 				sent.Points[i] = append(sent.Points[i], sentPoint{now.Sub(p.first), now.Sub(p.last), p.covers, p.samples, p.median, p.tail, p.sum, p.ends[:], p.outcome})
@@ -71,7 +71,7 @@ func (s sentHistory) history(now time.Time) *History {
 	}
 	h := &History{cluster: s.Cluster, tracks: map[string]*track{}}
 	for name, sent := range s.Tracks {
-		t := &track{ends: tally(sent.Ends), killedCPUMillis: sent.KilledCPUMillis, at: now.Add(-sent.Age)}
+		t := &track{ends: tally(sent.Ends), used: usedCPU{sent.DeliveredCPUMillis, sent.KilledCPUMillis}, at: now.Add(-sent.Age)}
 		for i, points := range sent.Points {
 			for _, p := range points {
 				t.points[i] = append(t.points[i], point{now.Add(-p.FirstAge), now.Add(-p.LastAge), p.Samples, p.Covers, p.Sum, p.Median, p.Tail, tally(p.Ends), p.Outcome})

@@ -15,20 +15,22 @@ const bearableHarm = 0.001
 
 // outcome is what lending gained and cost over some time. Its fields are exported so that it can be sent.
 type outcome struct {
-	Seconds                           float64 // For which it has samples.
-	Capacity, Services, Batch, Killed float64 // In core-seconds.
-	Nodes, Probed, Slow, Hurt         float64 // In node-seconds.
-	Unmeasured                        float64 // Likewise.
-	MostHurt                          uint32  // Nodes at once.
-	MostHurtAt                        time.Time
+	Seconds                   float64 // For which it has samples.
+	Capacity, Services, Batch float64 // In core-seconds.
+	Delivered, Killed         float64 // Likewise, of the containers that ended.
+	Nodes, Probed, Slow, Hurt float64 // In node-seconds.
+	Unmeasured                float64 // Likewise.
+	MostHurt                  uint32  // Nodes at once.
+	MostHurtAt                time.Time
 }
 
 // outcomeOf takes a sample to stand for the span before it.
-func outcomeOf(now time.Time, span time.Duration, t *pb.Totals, killedCPUMillis uint64) outcome {
+func outcomeOf(now time.Time, span time.Duration, t *pb.Totals, used usedCPU) outcome {
 	s, split := span.Seconds(), explain.SplitOf(t)
 	return outcome{
 		Seconds: s, Capacity: s * split.Capacity.CPU.Cores(), Services: s * split.Services.CPU.Cores(), Batch: s * split.Batch.CPU.Cores(),
-		Killed: float64(killedCPUMillis) / 1000, Nodes: s * float64(t.GetNodes()), Probed: s * float64(t.GetProbedNodes()),
+		Delivered: float64(used.delivered) / 1000, Killed: float64(used.killed) / 1000,
+		Nodes: s * float64(t.GetNodes()), Probed: s * float64(t.GetProbedNodes()),
 		Slow: s * float64(t.GetSlowNodes()), Hurt: s * float64(t.GetHurtNodes()), MostHurt: t.GetHurtNodes(), MostHurtAt: now,
 		Unmeasured: s * float64(t.GetUnmeasuredNodes()),
 	}
@@ -36,7 +38,7 @@ func outcomeOf(now time.Time, span time.Duration, t *pb.Totals, killedCPUMillis 
 
 func (o *outcome) add(more outcome) {
 	o.Seconds, o.Capacity, o.Services = o.Seconds+more.Seconds, o.Capacity+more.Capacity, o.Services+more.Services
-	o.Batch, o.Killed, o.Unmeasured = o.Batch+more.Batch, o.Killed+more.Killed, o.Unmeasured+more.Unmeasured
+	o.Batch, o.Delivered, o.Killed, o.Unmeasured = o.Batch+more.Batch, o.Delivered+more.Delivered, o.Killed+more.Killed, o.Unmeasured+more.Unmeasured
 	o.Nodes, o.Probed, o.Slow, o.Hurt = o.Nodes+more.Nodes, o.Probed+more.Probed, o.Slow+more.Slow, o.Hurt+more.Hurt
 	if more.MostHurt > o.MostHurt {
 		o.MostHurt, o.MostHurtAt = more.MostHurt, more.MostHurtAt
@@ -67,11 +69,14 @@ func answers(h *History, pool string) []tile {
 	return append(gains, harms...)
 }
 
-// gainOf counts batch's CPU as it is used, and takes a container's off again when that is killed.
+// gainOf counts a container's own CPU once it has ended. Batch's as a whole includes upkeep, and work that may yet be lost.
 func gainOf(sum *point) tile {
 	o, hour := sum.outcome, time.Hour.Seconds()
-	return tile{Figure: hours(max(0, o.Batch-o.Killed) / hour), Unit: "core-hours", Class: "batch", Detail: fmt.Sprintf(
-		"Batch used %s, and kills lost %s. It took the CPU's use from %s to %s, and %s ran to the end.",
+	if o.Delivered == 0 && sum.ends[container.Exited] > 0 {
+		return tile{Figure: "–", Detail: "no CPU time was counted for the containers that ended; that needs every broker at 0.5.0 or later"}
+	}
+	return tile{Figure: hours(o.Delivered / hour), Unit: "core-hours", Class: "batch", Detail: fmt.Sprintf(
+		"Batch used %s in all, and kills lost %s. It took the CPU's use from %s to %s, and %s ran to the end.",
 		hours(o.Batch/hour), hours(o.Killed/hour), explain.Percent(o.Services, o.Capacity), explain.Percent(o.Services+o.Batch, o.Capacity),
 		explain.Plural(sum.ends[container.Exited], "container"))}
 }

@@ -14,6 +14,7 @@ func fleetAt(sample int, hurt uint32) *pb.GetStatusResponse {
 	s.Totals.Nodes, s.Totals.ProbedNodes, s.Totals.SlowNodes, s.Totals.HurtNodes = 1000, 500, hurt, hurt
 	s.Totals.Batch = &pb.Resources{CpuMillis: 30_000}
 	s.Pools[0].KilledCpuMs = 1e9 + 6*uint64(sample)*uint64(SampleEvery.Milliseconds())
+	s.Pools[0].DeliveredCpuMs = 1e9 + 24*uint64(sample)*uint64(SampleEvery.Milliseconds())
 	return s
 }
 
@@ -36,7 +37,7 @@ func TestTheOverviewSaysWhatWasGainedAndWhetherServicesWereHurt(t *testing.T) {
 	}
 	wantAnswers(t, &h, "|–|", "|–|", "|–|", "|–|")
 	run(30*time.Minute+SampleEvery, 0)
-	wantAnswers(t, &h, "last hour (30m seen)|12|core-hours|Batch used 15, and kills lost 3. It took the CPU's use from 40% to 70%",
+	wantAnswers(t, &h, "last hour (30m seen)|12|core-hours|Batch used 15 in all, and kills lost 3. It took the CPU's use from 40% to 70%",
 		"last day (30m seen)|12|", "|No|", "50% of nodes have no latency probe")
 	run(time.Minute, 100)
 	wantAnswers(t, &h, "", "", "|Yes|0.32% of the nodes' time|One was slow beside batch for 100 node-minutes, and on 100 nodes at once at 18:16 UTC", "|Yes|")

@@ -641,9 +641,11 @@ type Pool struct {
 	// Its unconfirmed ends are at their bound, so new work is turned away.
 	Backlogged bool `protobuf:"varint,20,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	// The CPU time of the containers that were killed in it, as far as their nodes could say. It only rises, until a restore.
-	KilledCpuMs   uint64 `protobuf:"varint,60,opt,name=killed_cpu_ms,json=killedCpuMs,proto3" json:"killed_cpu_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KilledCpuMs uint64 `protobuf:"varint,60,opt,name=killed_cpu_ms,json=killedCpuMs,proto3" json:"killed_cpu_ms,omitempty"`
+	// The same for those that ended in any other way, since all brokers were of 0.5.0 or later.
+	DeliveredCpuMs uint64 `protobuf:"varint,61,opt,name=delivered_cpu_ms,json=deliveredCpuMs,proto3" json:"delivered_cpu_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Pool) Reset() {
@@ -784,6 +786,13 @@ func (x *Pool) GetBacklogged() bool {
 func (x *Pool) GetKilledCpuMs() uint64 {
 	if x != nil {
 		return x.KilledCpuMs
+	}
+	return 0
+}
+
+func (x *Pool) GetDeliveredCpuMs() uint64 {
+	if x != nil {
+		return x.DeliveredCpuMs
 	}
 	return 0
 }
@@ -3227,7 +3236,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\tsync_time\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\x12\x12\n" +
 	"\x04zone\x18\b \x01(\tR\x04zone\x12\x1f\n" +
 	"\vzone_needed\x18\t \x01(\bR\n" +
-	"zoneNeeded\"\xd9\x04\n" +
+	"zoneNeeded\"\x83\x05\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x06totals\x18\x02 \x01(\v2\x11.sublet.v1.TotalsR\x06totals\x12%\n" +
@@ -3249,7 +3258,8 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"backlogged\x18\x14 \x01(\bR\n" +
 	"backlogged\x12\"\n" +
-	"\rkilled_cpu_ms\x18< \x01(\x04R\vkilledCpuMs\x1a7\n" +
+	"\rkilled_cpu_ms\x18< \x01(\x04R\vkilledCpuMs\x12(\n" +
+	"\x10delivered_cpu_ms\x18= \x01(\x04R\x0edeliveredCpuMs\x1a7\n" +
 	"\tEndsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfc\x05\n" +

@@ -2119,11 +2119,12 @@ type PoolStatus struct {
 	Confirmed uint64                 `protobuf:"varint,6,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Live      int64                  `protobuf:"varint,7,opt,name=live,proto3" json:"live,omitempty"`
 	// By reason.
-	Ended         []uint64 `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
-	Backlogged    bool     `protobuf:"varint,9,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
-	KilledCpuMs   uint64   `protobuf:"varint,60,opt,name=killed_cpu_ms,json=killedCpuMs,proto3" json:"killed_cpu_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ended          []uint64 `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	Backlogged     bool     `protobuf:"varint,9,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
+	KilledCpuMs    uint64   `protobuf:"varint,60,opt,name=killed_cpu_ms,json=killedCpuMs,proto3" json:"killed_cpu_ms,omitempty"`
+	DeliveredCpuMs uint64   `protobuf:"varint,61,opt,name=delivered_cpu_ms,json=deliveredCpuMs,proto3" json:"delivered_cpu_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PoolStatus) Reset() {
@@ -2222,6 +2223,13 @@ func (x *PoolStatus) GetBacklogged() bool {
 func (x *PoolStatus) GetKilledCpuMs() uint64 {
 	if x != nil {
 		return x.KilledCpuMs
+	}
+	return 0
+}
+
+func (x *PoolStatus) GetDeliveredCpuMs() uint64 {
+	if x != nil {
+		return x.DeliveredCpuMs
 	}
 	return 0
 }
@@ -3014,7 +3022,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x05stops\x18\f \x03(\v2\x17.sublet.ledger.v1.FoundR\x05stops\x125\n" +
 	"\tallocates\x18\r \x03(\v2\x17.sublet.ledger.v1.FoundR\tallocates\x12,\n" +
 	"\x04tick\x18\x0e \x01(\v2\x18.sublet.ledger.v1.TickedR\x04tick\x12=\n" +
-	"\bregistry\x18\x1e \x01(\v2!.sublet.authority.v1.SyncResponseR\bregistry\"\x8d\x02\n" +
+	"\bregistry\x18\x1e \x01(\v2!.sublet.authority.v1.SyncResponseR\bregistry\"\xb7\x02\n" +
 	"\n" +
 	"PoolStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3028,7 +3036,8 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\n" +
 	"backlogged\x18\t \x01(\bR\n" +
 	"backlogged\x12\"\n" +
-	"\rkilled_cpu_ms\x18< \x01(\x04R\vkilledCpuMs\"h\n" +
+	"\rkilled_cpu_ms\x18< \x01(\x04R\vkilledCpuMs\x12(\n" +
+	"\x10delivered_cpu_ms\x18= \x01(\x04R\x0edeliveredCpuMs\"h\n" +
 	"\aSquared\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x12\n" +
 	"\x04stop\x18\x02 \x03(\tR\x04stop\x12/\n" +

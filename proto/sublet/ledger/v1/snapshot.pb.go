@@ -441,11 +441,12 @@ type Pool struct {
 	Confirmed uint64                 `protobuf:"varint,6,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Head      uint64                 `protobuf:"varint,7,opt,name=head,proto3" json:"head,omitempty"`
 	// By reason.
-	Ended         []uint64 `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
-	Mark          uint64   `protobuf:"varint,9,opt,name=mark,proto3" json:"mark,omitempty"`
-	KilledCpuMs   uint64   `protobuf:"varint,60,opt,name=killed_cpu_ms,json=killedCpuMs,proto3" json:"killed_cpu_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ended          []uint64 `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	Mark           uint64   `protobuf:"varint,9,opt,name=mark,proto3" json:"mark,omitempty"`
+	KilledCpuMs    uint64   `protobuf:"varint,60,opt,name=killed_cpu_ms,json=killedCpuMs,proto3" json:"killed_cpu_ms,omitempty"`
+	DeliveredCpuMs uint64   `protobuf:"varint,61,opt,name=delivered_cpu_ms,json=deliveredCpuMs,proto3" json:"delivered_cpu_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Pool) Reset() {
@@ -544,6 +545,13 @@ func (x *Pool) GetMark() uint64 {
 func (x *Pool) GetKilledCpuMs() uint64 {
 	if x != nil {
 		return x.KilledCpuMs
+	}
+	return 0
+}
+
+func (x *Pool) GetDeliveredCpuMs() uint64 {
+	if x != nil {
+		return x.DeliveredCpuMs
 	}
 	return 0
 }
@@ -976,7 +984,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05leaps\x18\x1b \x03(\v2\x16.sublet.ledger.v1.LeapR\x05leaps\"J\n" +
 	"\x04Leap\x12+\n" +
 	"\x04from\x18\x01 \x01(\v2\x17.sublet.ledger.v1.StampR\x04from\x12\x15\n" +
-	"\x06to_era\x18\x02 \x01(\x04R\x05toEra\"\xa5\x02\n" +
+	"\x06to_era\x18\x02 \x01(\x04R\x05toEra\"\xcf\x02\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1b\n" +
@@ -987,7 +995,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x04head\x18\a \x01(\x04R\x04head\x12\x14\n" +
 	"\x05ended\x18\b \x03(\x04R\x05ended\x12\x12\n" +
 	"\x04mark\x18\t \x01(\x04R\x04mark\x12\"\n" +
-	"\rkilled_cpu_ms\x18< \x01(\x04R\vkilledCpuMs\"\x94\x02\n" +
+	"\rkilled_cpu_ms\x18< \x01(\x04R\vkilledCpuMs\x12(\n" +
+	"\x10delivered_cpu_ms\x18= \x01(\x04R\x0edeliveredCpuMs\"\x94\x02\n" +
 	"\x06Broker\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1b\n" +

@@ -463,6 +463,13 @@ func (m *Pool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeliveredCpuMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveredCpuMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.KilledCpuMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KilledCpuMs))
 		i--
@@ -1080,6 +1087,9 @@ func (m *Pool) SizeVT() (n int) {
 	}
 	if m.KilledCpuMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KilledCpuMs))
+	}
+	if m.DeliveredCpuMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeliveredCpuMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2670,6 +2680,25 @@ func (m *Pool) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KilledCpuMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveredCpuMs", wireType)
+			}
+			m.DeliveredCpuMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveredCpuMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -21,7 +21,7 @@ import (
 
 func TestLentPodsShowTheirOwnResultsAndNoOthers(t *testing.T) {
 	r, adapter := newLentPool(t, 1)
-	for _, name := range []string{"succeeded", "failed", "warned", "lost", "late", "killed", "half", "flushing"} {
+	for _, name := range []string{"succeeded", "failed", "warned", "lost", "late", "killed", "half", "flushing", "evicted"} {
 		r.Apply(lentPod(name, "10Mi", "", ""))
 		r.awaitRunning(name)
 	}
@@ -68,7 +68,14 @@ func TestLentPodsShowTheirOwnResultsAndNoOthers(t *testing.T) {
 	show("lost", corev1.PodFailed, corev1.ContainerStateTerminated{ExitCode: 255, Reason: "Unknown"})
 	kubetest.Await(t, "the pod to show that its kubelet has no result", func() bool { return kubeapi.Has(r.kubelets.last("lost"), kubeapi.NoResult) })
 
+	evict := []string{"patch", "pod/evicted", "--subresource=status", "-p",
+		`{"status": {"phase": "Succeeded", "conditions": [{"type": "DisruptionTarget", "status": "True", "reason": "TerminationByKubelet"}]}}`}
+	if r.Kubectl(evict...); r.Get("pod/evicted", phase) != "Failed" {
+		t.Error("a pod that exited with 0 as its kubelet evicted it has not failed")
+	}
+
 	adapter.Kill()
+	r.expectRefused("", "the lent pod has failed", evict...)
 	reclaim("late")
 	r.expectRefused("", "is being deleted", "patch", "pod/late", "-p", `{"spec": {"activeDeadlineSeconds": 999}}`)
 	if show("late", corev1.PodSucceeded, corev1.ContainerStateTerminated{}); r.Get("pod/late", phase) != "Succeeded" {

@@ -26,10 +26,13 @@ func CutShort(status *corev1.PodStatus, message string) {
 	}
 }
 
-// ToldToStop reports whether a lent pod is being deleted for a reason that makes an exit with 0 no success. The chart has the same rule.
+// ToldToStop reports whether a lent pod is being deleted for a reason that makes an exit with 0 no success.
 func ToldToStop(pod *corev1.Pod) bool {
-	return pod.DeletionTimestamp != nil && (Has(pod, corev1.DisruptionTarget) || Has(pod, Killed)) && !Has(pod, Exited) && !workDone(pod)
+	return pod.DeletionTimestamp != nil && (Has(pod, corev1.DisruptionTarget) || Has(pod, Killed))
 }
+
+// DoneFirst reports whether a lent pod shows that it had ended by itself before any deletion.
+func DoneFirst(pod *corev1.Pod) bool { return Has(pod, Exited) || workDone(pod) }
 
 // workDone reports whether all but a pod's sidecars have succeeded.
 func workDone(pod *corev1.Pod) bool {

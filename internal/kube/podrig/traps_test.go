@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"k8s.io/apimachinery/pkg/api/resource"
+
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/kube/lentpod"
@@ -31,6 +33,7 @@ func TestWhereALentPodMightDiffer(t *testing.T) {
 		{"fallocate does not get around a limit on ephemeral storage", passDiskLimit},
 		{"a pod is replaced if only its second container missed the plugin", missPluginHalfway},
 		{"a service's pull does not wait for a lent pod's", stallPull},
+		{"a pod that its kubelet evicts has not succeeded", exitOnEviction},
 		{"a pod that exits with 0 on its notice has not succeeded", exitOnNotice},
 	} {
 		t.Run(step.name, func(t *testing.T) { step.run(newWitness(r.In(t))) })
@@ -140,6 +143,28 @@ func stallPull(w *witness) {
 	w.awaitEvent("search", "Pulled", "")
 	w.Kubectl("delete", "pod/puller", "pod/search", "--grace-period=1")
 	knownbug.Shows(w.t, "pulls-run-outside-batch", "waits in line", broken)
+}
+
+func exitOnEviction(w *witness) {
+	const quits = "trap 'exit 0' TERM; say up; fallocate -l 9000000 /tmp/file; sleep 86400 & wait"
+	all := resource.MustParse(w.Get("node/"+Node, ".status.allocatable.ephemeral-storage"))
+	most := fmt.Sprint("ephemeral-storage: ", all.Value()*6/10)
+	w.runOnce("displaced", "", withLimits(w.container("main", 32, quits, ""), most))
+	w.runOnce("overfull", "", withLimits(w.container("main", 32, quits, ""), "ephemeral-storage: 4Mi"))
+	w.Apply(`{apiVersion: v1, kind: Pod, metadata: {name: critical, labels: {sublet.example/lent: "false"}}, spec: {nodeName: ` + Node +
+		", priorityClassName: system-node-critical, containers: [" + withLimits(w.container("main", 16, "sleep 86400", ""), most) + "]}}")
+	endOf := func(name string) (end string) {
+		w.Await(name+" to end", func() bool { end = w.Get("pod/"+name, phase); return end == "Failed" || end == "Succeeded" })
+		return end
+	}
+	if endOf("displaced") != "Failed" {
+		w.t.Error("a pod that its kubelet preempted has succeeded")
+	}
+	var broken error
+	if endOf("overfull") != "Failed" {
+		broken = errors.New("a pod that was evicted for its disk has succeeded")
+	}
+	knownbug.Shows(w.t, "eviction-for-disk-succeeds", "has succeeded", broken)
 }
 
 func exitOnNotice(w *witness) {

@@ -14,7 +14,13 @@ import (
 
 // Ends answers the API server's reviews of a status that is not the pod's own result. The chart's conditions pick those.
 var Ends = mutation(func(request *admissionv1.AdmissionRequest, pod *corev1.Pod) error {
-	if pod.DeletionTimestamp != nil {
+	evicted := pod.Status.Phase == corev1.PodSucceeded && slices.ContainsFunc(pod.Status.Conditions, func(c corev1.PodCondition) bool {
+		return c.Reason == corev1.PodReasonTerminationByKubelet
+	})
+	if evicted {
+		pod.Status.Reason = "Evicted"
+	}
+	if evicted || pod.DeletionTimestamp != nil {
 		kubeapi.CutShort(&pod.Status, "it exited with 0 only after it was told to stop")
 		return nil
 	}

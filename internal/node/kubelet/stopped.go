@@ -20,9 +20,13 @@ import (
 // kubeletsTurn is how long the kubelet has first. It tries a status again every 10 s.
 const kubeletsTurn = 15 * time.Second
 
+// resultsTurn is that for a pod that may have a true success to show. It outlasts a kubelet's return to the API server.
+const resultsTurn = 2 * time.Minute
+
 // stoppedPod is a lent pod that was told to stop, and shows no end yet.
 type stoppedPod struct {
 	namespace, name string
+	turn            time.Duration
 	overSince       time.Time // Zero while it may run. Only finishStopped touches it.
 }
 
@@ -30,7 +34,10 @@ func (s *Source) noteStoppedLocked(p *corev1.Pod, summary pod) {
 	if uid := uidOf(p); !summary.Lent || summary.Left || !kubeapi.ToldToStop(p) {
 		delete(s.stopped, uid)
 	} else if s.stopped[uid] == nil {
-		s.stopped[uid] = &stoppedPod{namespace: p.Namespace, name: p.Name}
+		s.stopped[uid] = &stoppedPod{namespace: p.Namespace, name: p.Name, turn: kubeletsTurn}
+		if kubeapi.DoneFirst(p) {
+			s.stopped[uid].turn = resultsTurn
+		}
 	}
 }
 
@@ -44,7 +51,7 @@ func (s *Source) finishStopped(ctx context.Context, now time.Time) {
 			p.overSince = time.Time{}
 		case p.overSince.IsZero():
 			p.overSince = now
-		case now.Sub(p.overSince) >= kubeletsTurn:
+		case now.Sub(p.overSince) >= p.turn:
 			p.overSince = now
 			call, cancel := context.WithTimeout(ctx, kubeapi.CallTimeout)
 			if err := s.cfg.API.FinishStopped(call, p.namespace, p.name, types.UID(uid)); err != nil {

@@ -29,6 +29,9 @@ spec:
       message: "Sublet can't honour a change of spec.containers[*].resources (a lent pod keeps the size at which it was admitted)"
     - expression: "!variables.changed || object.metadata.?labels[?'sublet.example/lent'].orValue('') == 'true'"
       message: "Sublet can't honour a change of metadata.labels[sublet.example/lent] (a lent pod stays one)"
+    # A kubelet repeats a success that the webhook has failed, for as long as the pod stays.
+    - expression: "!variables.changed || oldObject.status.phase != 'Failed' || object.status.phase != 'Succeeded' || has(object.metadata.deletionTimestamp)"
+      message: the lent pod has failed, since it exited only after it was told to stop
     # The webhook for ends takes work that shows as done to have come before the deletion, and the newest generation to be the deletion's.
     - expression: >-
         !variables.changed || !has(oldObject.metadata.deletionTimestamp) || object.status.phase in ['Failed', 'Succeeded'] ||

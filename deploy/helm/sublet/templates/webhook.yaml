@@ -50,6 +50,10 @@ oldObject.status.?conditions.orValue([]).exists(c, c.type in ['DisruptionTarget'
 (oldObject.status.phase == 'Failed' || !({{ include "sublet.unwarned" . }} || {{ include "sublet.workDone" "oldObject" }} ||
 oldObject.status.conditions.exists(c, c.type == 'sublet.example/Exited')))
 {{- end }}
+{{- /* A success after the kubelet's own eviction or preemption, which deletes nothing. */}}
+{{- define "sublet.endedByKubelet" -}}
+object.status.phase == 'Succeeded' && object.status.?conditions.orValue([]).exists(c, c.?reason.orValue('') == 'TerminationByKubelet')
+{{- end }}
 {{- /*
 An end that only the kubelet knows of. A node's own kills are left to the policy: they come in crowds when the adapters are down, and a
 kubelet sends one status at a time, so services' would wait behind each call.
@@ -95,7 +99,9 @@ webhooks:
     matchConditions:
       - name: not-the-pods-own-result
         expression: >-
-          oldObject.status.phase != 'Succeeded' && oldObject.spec.schedulerName == 'lent.sublet.example' && (has(object.metadata.deletionTimestamp) ?
+          oldObject.status.phase != 'Succeeded' && oldObject.spec.schedulerName == 'lent.sublet.example' && (
+          {{ include "sublet.endedByKubelet" . | replace "\n" " " }} ? oldObject.status.phase != 'Failed' || has(object.metadata.deletionTimestamp) :
+          has(object.metadata.deletionTimestamp) ?
           {{ include "sublet.cutShort" . | replace "\n" " " }} :
           {{ include "sublet.lostForGood" . | replace "\n" " " }})
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods/status], operations: [UPDATE]}]

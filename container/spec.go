@@ -105,6 +105,8 @@ type File struct {
 	Chunks []Chunk
 	// Archive means that the content is a tar archive, which is unpacked into a folder at Path.
 	Archive bool
+	// Secret is not sent: a node sets it from [SecretFilesLabel].
+	Secret bool
 }
 
 // Login is a credential for an image registry.

@@ -8,6 +8,10 @@
 
 **Fix.** A submission is refused if anything that Sublet supplies would take the place of its own, in the spec or in a task's part. `{index}` in a checkpoint is refused, since each task has its own folder already.
 
-**Cost.** Such submissions now fail. A secret's file is still laid over a file inside an input folder, whose entries the scheduler does not read.
+**Cost.** Such submissions now fail.
 
-**Tests.** `TestWhatSubletWouldReplaceOrLeaveUnfilledIsRefused`.
+**Inside a folder.** A secret's file was still laid over a file of an input folder. The scheduler now reads the entries of a folder that is in the spec. A staged one may have gigabytes, so its node
+checks it as it unpacks, and fails the start. A plain file may replace a folder's on purpose, so a label tells the node which are secrets. A field of the file would be dropped by a broker of 0.4.0.
+A spec that has all of its 64 labels gets only the first check.
+
+**Tests.** `TestWhatSubletWouldReplaceOrLeaveUnfilledIsRefused`, `TestASecretsFileInThePlaceOfAFileOfAnInputFolderIsRefused`, `TestASecretsFileTakesThePlaceOfNoFileOfAnInputFolder`.

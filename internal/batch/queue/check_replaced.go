@@ -1,8 +1,12 @@
 package queue
 
 import (
+	"archive/tar"
+	"bytes"
 	"path"
+	"strconv"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 )
 
@@ -48,8 +52,37 @@ func (s supplied) check(own *container.Spec) error {
 		if by, taken := s.files[placeOf(f.Path)]; taken {
 			return badField("files", "has %s too, which %s would replace", f.Path, by)
 		}
+		if f.Archive && len(s.files) > 0 {
+			if err := s.checkFolder(f); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// checkFolder leaves one that is staged, or is no archive, to its node.
+func (s supplied) checkFolder(f container.File) error {
+	entries := tar.NewReader(bytes.NewReader(f.Content))
+	for entry, err := entries.Next(); err == nil; entry, err = entries.Next() {
+		if by, taken := s.files[placeOf(path.Join(f.Path, entry.Name))]; taken {
+			return badField("files", "has %s in the folder %s, which %s would replace", entry.Name, f.Path, by)
+		}
+	}
+	return nil
+}
+
+// markSecretFiles takes a spec that had so many files before its secrets were added.
+func markSecretFiles(spec *container.Spec, plain int) *container.Spec {
+	if plain == 0 || plain == len(spec.Files) {
+		return spec
+	}
+	marked := *spec
+	marked.Labels = withEnv(spec.Labels, map[string]string{container.SecretFilesLabel: strconv.Itoa(len(spec.Files) - plain)})
+	if apipb.CheckSpec(&marked) != nil { // It has no room for a label, and a broker would never take it.
+		return spec
+	}
+	return &marked
 }
 
 // placeOf spells a file's path in one way. It starts at the same folder whether or not it is absolute.

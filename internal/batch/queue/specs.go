@@ -82,7 +82,7 @@ func (c *Core) Loaded(id TaskID, spec *container.Spec) bool {
 func (c *Core) specToRun(t *task) *container.Spec {
 	spec := c.specOf(t)
 	if len(spec.Secrets) > 0 && c.mayActFor(t.job.Owner, t.job.teamName()) { // A node fails the start of a spec that still names a secret.
-		spec = c.secrets.resolve(t.job.teamName(), spec)
+		spec = markSecretFiles(c.secrets.resolve(t.job.teamName(), spec), len(spec.Files))
 	}
 	priority := c.allowed(t.job.Owner, t.job.teamName(), spec.Priority)
 	team := SpecTeam(t.job.teamName())

@@ -156,12 +156,28 @@ func (p *Plan) unpack(path string, content io.Reader) error {
 	if err != nil {
 		return err
 	}
+	secrets := slices.DeleteFunc(slices.Clone(p.Files), func(f container.File) bool { return !f.Secret })
+	var namesakes []string
 	err = archive.UnpackExcept(root, content, archive.Owner{UID: p.UID, GID: p.GID}, func(name string) bool {
+		if slices.ContainsFunc(secrets, func(f container.File) bool { return filepath.Base(f.Path) == filepath.Base(name) }) {
+			namesakes = append(namesakes, filepath.Join(top, name))
+		}
 		kept.note(filepath.Join(top, name))
 		return p.Restored && beneath(filepath.Join(top, name), []string{p.restoredAt})
 	})
 	_, unread := io.Copy(io.Discard, content) // A chunk is checked at its end, and one that is damaged may be why the archive made no sense.
-	return cmp.Or(unread, err, os.Chown(path, p.UID, p.GID), kept.restore())
+	return cmp.Or(unread, err, os.Chown(path, p.UID, p.GID), kept.restore(), p.checkSecrets(secrets, namesakes))
+}
+
+// checkSecrets fails if a secret's file, by whatever links, would replace one of some entries that have been unpacked.
+func (p *Plan) checkSecrets(secrets []container.File, entries []string) error {
+	for _, f := range secrets {
+		folder, err := securejoin.SecureJoin("/", p.folderOf(f))
+		if err == nil && slices.Contains(entries, filepath.Join(folder, filepath.Base(f.Path))) { // writeFiles reports a bad path.
+			return errors.New("a secret's file would replace one in an input folder")
+		}
+	}
+	return nil
 }
 
 // chunkReader opens a chunk at the first read. It ends with the node's fault, and not with io.EOF, unless the content matched the digest.

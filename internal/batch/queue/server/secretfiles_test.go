@@ -59,9 +59,7 @@ func TestASecretsFileInThePlaceOfAFileOfAnInputFolderIsRefused(t *testing.T) {
 	if err := submit("app/token"); err != nil {
 		t.Fatal(err)
 	}
-	var broken error
 	if submit("app/conf") == nil {
-		broken = errors.New("two files for one place were accepted")
+		t.Error("two files for one place were accepted")
 	}
-	knownbug.Shows(t, "secret-covers-a-folders-file", "were accepted", broken)
 }

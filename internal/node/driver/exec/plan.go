@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"sublet.example/sublet/container"
@@ -22,7 +23,7 @@ func (d *Driver) plan(t *task, spec *container.Spec, user sandbox.User) (*sandbo
 	p := &sandbox.Plan{
 		Scratch: d.cfg.scratch(t.ID), Cgroups: t.Group.Mounts(d.at.Batch), NameFiles: d.network.NameFiles(),
 		UserName: user.Name, UID: user.UID, GID: user.GID,
-		Argv: slices.Concat(spec.Command, spec.Args), Dir: spec.Dir, Files: spec.Files, Syscalls: d.cfg.Access.Syscalls,
+		Argv: slices.Concat(spec.Command, spec.Args), Dir: spec.Dir, Files: withSecretsMarked(spec), Syscalls: d.cfg.Access.Syscalls,
 	}
 	env := map[string]string{
 		"PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin", "HOME": "/tmp",
@@ -71,6 +72,15 @@ func (d *Driver) plan(t *task, spec *container.Spec, user sandbox.User) (*sandbo
 		p.Env = append(p.Env, name+"="+env[name])
 	}
 	return p, d.planFiles(t, spec, p)
+}
+
+func withSecretsMarked(spec *container.Spec) []container.File {
+	secrets, _ := strconv.Atoi(spec.Labels[container.SecretFilesLabel]) // Most have none.
+	files := slices.Clone(spec.Files)
+	for i := range files {
+		files[i].Secret = len(files)-i <= secrets
+	}
+	return files
 }
 
 func setsLocale(env map[string]string) bool {

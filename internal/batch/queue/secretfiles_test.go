@@ -1,0 +1,20 @@
+package queue
+
+import (
+	"testing"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/batch/queue/queuetest"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+func TestANodeIsToldWhichOfATasksFilesAreSecrets(t *testing.T) {
+	w, spec := newWorld(t, 1), *queuetest.JobSpec()(0)
+	must(w.SetSecret(&pb.SecretRow{Secret: &pb.Secret{Team: DefaultTeam, Name: "token"}, Value: []byte("x")}))
+	spec.Files, spec.Secrets = []container.File{{Path: "input"}}, []container.SecretRef{{Name: "token", File: "app/conf"}, {Name: "token", Env: "TOKEN"}}
+	w.submit(&spec)
+	w.settle()
+	if sent := w.lastSpec; sent.Labels[container.SecretFilesLabel] != "1" || len(sent.Files) != 2 || sent.Files[1].Path != "app/conf" {
+		t.Errorf("it was sent %+v", sent)
+	}
+}

@@ -12,4 +12,7 @@
 
 **Tests.** `TestARestoredQueueRaisesTheAlarmThoughNoBrokerKnewOfWhatItLacks`.
 
-**Afterwards** the independent test of the fixes found that a backup which was copied over its folder raised none: the file was written in place, and kept its inode. Each start now makes a new file. That still misses a copy which was taken since the last start and is written in place. The time of the last change would catch it, but a `chown` would then raise the alert. Test: `TestABackupThatIsWrittenOverItsFolderCountsAsACopy`.
+**Afterwards** the independent test of the fixes found that a backup which was copied over its folder raised none: the file was written in place, and kept its inode. Each start and each stop now makes a new file. That still misses a copy which was taken since the last start, and is written in place after the scheduler was killed. The time of the last change would catch it, but a `chown` would then raise the alert. Tests: `TestABackupThatIsWrittenOverItsFolderCountsAsACopy`, `TestABackupSinceTheLastStartThatIsWrittenOverItsFolderRaisesTheAlarm`.
+
+**Why a snapshot can't be seen.** Take two histories. In one, the scheduler's machine loses power at some moment. In the other it is snapshotted then, takes a task while no broker answers, and is put back. Disk, clock and ledger are
+afterwards the same in both, so any rule raises the alert in both or in neither. Only the submitter knows of the task, and is told `not_found` if it asks.

@@ -38,6 +38,13 @@ func (o *origin) check(path string) error {
 	return nil
 }
 
+// leave makes a new file at a stop too, so that no backup from while the scheduler ran matches it.
+func (o *origin) leave(path string) {
+	if o.checked {
+		_ = new(origin).check(path) // The next start does the same, and reports a failure.
+	}
+}
+
 // settle makes the folder count as the original. If a crash undoes that, it is only done again.
 func (o *origin) settle(path string) error {
 	scratch := path + scratchSuffix

@@ -29,6 +29,19 @@ func TestARestoredQueueRaisesTheAlarmThoughNoBrokerKnewOfWhatItLacks(t *testing.
 	}
 }
 
+func TestABackupSinceTheLastStartThatIsWrittenOverItsFolderRaisesTheAlarm(t *testing.T) {
+	ca, dir := pkitest.New(t), t.TempDir()
+	s, path := alone(t, ca, dir, false), dir+"/"+originFile
+	s.add("", queuetest.JobSpec()(0))
+	backup := must(os.ReadFile(path))
+	s.stop()
+	must(0, os.WriteFile(path, backup, 0o600))
+	s = alone(t, ca, dir, false)
+	if s.add("", queuetest.JobSpec()(1)); !s.raisesAlarm() {
+		t.Error("there is no alarm")
+	}
+}
+
 func TestABackupThatIsWrittenOverItsFolderCountsAsACopy(t *testing.T) {
 	path := t.TempDir() + "/" + originFile
 	copied := func() bool {

@@ -215,6 +215,7 @@ func (r *replica) swap(next *store.Store) (err error) {
 func (r *replica) close() error {
 	r.applying.Lock()
 	defer r.applying.Unlock()
+	r.origin.leave(r.options.path(originFile))
 	return r.swap(nil)
 }
 

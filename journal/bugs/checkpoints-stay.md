@@ -9,4 +9,15 @@ The scheduler knows, but has no access to the store, and brokers may only read i
 
 **Fix.** The scheduler keeps a row for each final task that had a checkpoint, and calls `DeleteCheckpoints` until a broker finds nothing of it. An agent does the deleting. See [one object for each attempt](../designs/checkpoints-one-object-for-each-attempt.md).
 
-**Tests.** `TestTheCheckpointOfEachFinalTaskIsDeletedHoweverLongThatTakes`, `TestADeletionWaitsForTheLastSaveAndLeavesNothing`.
+**A late write.** A store may carry out a write after the deletion, which leaves an object. The scheduler now lists the store's keys every 15 minutes, and asks again for those of tasks that it knows to be over.
+
+That leaves `late-write-outlives-checkpoint` open for a write that comes after the task is forgotten, and for other schedulers. Nothing bounds how late a write is, so only a sweep without end could be sure, and that must tell
+the object from a live one:
+
+| By | Why not |
+| --- | --- |
+| The store alone | A lone `.tar` or `.pending` is also what a live task has just after someone has emptied the store |
+| A tombstone | It is itself an object that stays for ever |
+| Deleting the keys of unknown tasks | A queue that was put back to too old a backup would delete the checkpoints that a newer one could still resume |
+
+**Tests.** `TestAWriteThatFollowsTheDeletionOfItsCheckpointIsDeletedToo`, `TestTheCheckpointOfEachFinalTaskIsDeletedHoweverLongThatTakes`, `TestADeletionWaitsForTheLastSaveAndLeavesNothing`.

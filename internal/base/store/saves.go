@@ -36,9 +36,9 @@ type object struct {
 	kind       kind
 }
 
-const checkpointsDir = "v1/checkpoints"
+const checkpointsDir, savesSuffix = "v1/checkpoints", ".saves"
 
-func savesDir(key string) string { return path.Join(checkpointsDir, key+".saves") }
+func savesDir(key string) string { return path.Join(checkpointsDir, key+savesSuffix) }
 
 func (a Attempt) object(k kind) string {
 	return path.Join(savesDir(a.Key), fmt.Sprintf("%d.%s.%s", a.Generation, a.ID, k))
@@ -60,6 +60,17 @@ func (s *Store) listKey(ctx context.Context, key string) (saves, error) {
 		return cmp.Or(cmp.Compare(a.generation, b.generation), strings.Compare(a.name, b.name))
 	})
 	return all, err
+}
+
+// CheckpointKeys returns the keys, of any pool, of which the store may have an attempt's object.
+func (s *Store) CheckpointKeys(ctx context.Context) (keys []string, _ error) {
+	names, err := s.bucket.List(ctx, checkpointsDir)
+	for _, name := range names {
+		if key, is := strings.CutSuffix(name, savesSuffix); is {
+			keys = append(keys, key)
+		}
+	}
+	return keys, err
 }
 
 // newest returns the zero object if there is none of the kind.

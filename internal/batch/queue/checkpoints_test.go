@@ -62,3 +62,17 @@ func TestATaskThatWasTakenBackRunsOnANodeThatWentBack(t *testing.T) {
 	}
 	knownbug.Shows(t, "task-taken-back-waits", "older than this scheduler", broken)
 }
+
+func TestAFailedTaskMayRunAgainUntilItsJobIsCancelled(t *testing.T) {
+	w := newStoredWorld(t, 1)
+	job := w.array(1, nil)
+	w.settle()
+	w.exit(1, job)
+	if w.save(); must(w.store.NeverRunsAgain(job)) {
+		t.Error("it counts as over, though its job can be retried")
+	}
+	w.DropSpecs(must(w.store.Job(job)))
+	if w.save(); !must(w.store.NeverRunsAgain(job)) {
+		t.Error("it does not count as over, though its job is cancelled")
+	}
+}

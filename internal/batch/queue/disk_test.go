@@ -12,6 +12,7 @@ import (
 
 // RealStore is package store's. That imports this package, so only the external tests can name it.
 type RealStore interface {
+	NeverRunsAgain(id TaskID) (bool, error)
 	Apply(*pb.Entry) ([]Task, error)
 	Load(Observer) (*Core, error)
 	Stored

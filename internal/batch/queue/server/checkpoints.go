@@ -3,9 +3,13 @@ package server
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/client"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/mono"
@@ -18,6 +22,13 @@ const leastDeletePause, mostDeletePause = time.Second, time.Minute
 
 // keepDeletingCheckpoints asks for each final task's checkpoint to be deleted, until a broker finds nothing of it in the store.
 func (t *term) keepDeletingCheckpoints() {
+	var sweeping sync.WaitGroup
+	defer sweeping.Wait()
+	if t.options.Store != nil {
+		sweeping.Go(func() {
+			tick.Every(t.ctx, lateWritesEvery, func() { _ = t.deleteLateWrites() }) // The next sweep tries again, and a scheduler need not reach the store.
+		})
+	}
 	for pause := leastDeletePause; mono.Sleep(t.ctx, pause) == nil; {
 		stuck, err := t.deleteCheckpoints()
 		if !stuck {
@@ -50,6 +61,49 @@ func (t *term) deleteCheckpoints() (stuck bool, _ error) {
 		}
 		from, asked, gone = ids[len(ids)-1]+1, asked+len(ids), gone+n
 	}
+}
+
+const lateWritesEvery = 15 * time.Minute
+
+// deleteLateWrites asks again for what the store has of tasks that are over. It may have carried out a write after their deletion.
+func (t *term) deleteLateWrites() error {
+	shared, err := t.options.Store()
+	if err != nil {
+		return err
+	}
+	keys, err := shared.CheckpointKeys(t.ctx)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(keys, apipb.MaxCheckpointKeys) {
+		ids, err := t.tasksOver(some)
+		if err == nil && len(ids) > 0 {
+			_, err = t.deleteSome(ids)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tasksOver returns this queue's tasks that have one of some keys, and will never run again.
+func (t *term) tasksOver(keys []string) (ids []queue.TaskID, _ error) {
+	err := t.replica.read(func(s *store.Store) error {
+		for _, key := range keys {
+			name, id := queue.TaskOf(container.ID(key + "-")) // A key is how its containers' ids begin.
+			if name != t.core.Name() {
+				continue
+			}
+			if over, err := s.NeverRunsAgain(id); err != nil {
+				return err
+			} else if over {
+				ids = append(ids, id)
+			}
+		}
+		return nil
+	})
+	return ids, err
 }
 
 func (t *term) deleteSome(ids []queue.TaskID) (gone int, _ error) {

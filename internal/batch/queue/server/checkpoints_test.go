@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	"sublet.example/sublet/internal/pki/pkitest"
@@ -33,6 +36,33 @@ func (d deleter) DeleteCheckpoints(ctx context.Context, r *v1.DeleteCheckpointsR
 		return &v1.DeleteCheckpointsResponse{Pending: pending}, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	}
+}
+
+func TestAWriteThatFollowsTheDeletionOfItsCheckpointIsDeletedToo(t *testing.T) {
+	dir := t.TempDir()
+	d := deleter{asked: make(chan []string, 1), answers: make(chan func([]string) ([]string, error), 1)}
+	s := alone(t, pkitest.New(t), t.TempDir(), false, func(s *Scheduler) {
+		s.options.Store = bucket.Flags{Store: dir}.Open
+		s.outputs = func() *client.Brokers { return &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{d}} }
+	})
+	succeeded, waiting := s.add("", queuetest.JobSpec()(0)), s.add("", queuetest.JobSpec()(0))
+	term := s.term.Load()
+	name := term.core.Name()
+	must(0, term.durably(t.Context(), func(now mono.Time) {
+		id := container.ID(queue.AppendContainerID(nil, name, succeeded, "1", 1))
+		term.core.Ended(now, &container.Record{ID: id, State: container.Ended, End: container.End{Reason: container.Exited}})
+	}))
+	late := queue.CheckpointKey(name, succeeded)
+	for _, key := range []string{late, queue.CheckpointKey(name, waiting), queue.CheckpointKey(name, waiting+1), queue.CheckpointKey("other", succeeded)} {
+		must(0, os.MkdirAll(filepath.Join(dir, "v1/checkpoints", key+".saves"), 0o700))
+	}
+	d.answers <- func(keys []string) ([]string, error) { return keys, nil }
+	if must(0, term.deleteLateWrites()); len(d.asked) == 0 {
+		t.Fatal("it asked for nothing")
+	}
+	if got := <-d.asked; !slices.Equal(got, []string{late}) {
+		t.Errorf("it asked for %v, not %s", got, late)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/batch/queue"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
 // applyCheckpoints lists the checkpoints of the tasks that a change makes final, and strikes off those that it has found deleted.
@@ -42,6 +43,21 @@ func (s *Store) CheckpointsToDelete(from queue.TaskID) ([]queue.TaskID, error) {
 	}
 	slices.Sort(ids)
 	return ids[:min(len(ids), apipb.MaxCheckpointKeys)], rows.Close()
+}
+
+// NeverRunsAgain is false for a task that is not known, which a backup that was put back may only lack.
+func (s *Store) NeverRunsAgain(id queue.TaskID) (bool, error) {
+	t, err := s.Get(id)
+	if err == nil && t.Job.Listed && t.State != queue.Succeeded {
+		var row *pb.JobRow
+		if row, err = s.Job(t.Job.ID); err == nil { // It may have been retried since the task was read.
+			return queue.JobIsFinal(row.GetJob()) && !row.GetKeepsSpecs(), nil
+		}
+	}
+	if errors.Is(err, queue.ErrNotFound) || errors.Is(err, queue.ErrNoJob) {
+		return false, nil
+	}
+	return err == nil && t.State.Final(), err
 }
 
 // noLongerResumable returns tasks whose jobs have been cancelled or forgotten.

@@ -93,7 +93,7 @@ func HeldFiles(pid int, mapped bool) iter.Seq2[unix.Statx_t, error] {
 
 // Statx never waits for a network file system.
 func Statx(path string, flags int) (s unix.Statx_t, err error) {
-	const wanted = unix.STATX_NLINK | unix.STATX_INO | unix.STATX_BLOCKS | unix.STATX_MNT_ID
+	const wanted = unix.STATX_NLINK | unix.STATX_INO | unix.STATX_BLOCKS | unix.STATX_MNT_ID | unix.STATX_CTIME
 	err = unix.Statx(unix.AT_FDCWD, path, flags|unix.AT_STATX_DONT_SYNC, wanted, &s)
 	return s, err
 }

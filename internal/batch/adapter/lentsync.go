@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -109,7 +110,7 @@ func (t *term) bindLent(ctx context.Context, o *object, next plan) error {
 func (t *term) report(ctx context.Context, o *object, next plan) error {
 	id, end, deleting := uid(o.UID), endOf(next.fate), o.DeletionTimestamp != nil
 	// Only the kubelet knows the result of a pod that has exited, however long it takes to say so.
-	awaited := !deleting && next.stage == ended && next.end.Reason == container.Exited && o.Spec.NodeName != "" && !kubeapi.Has(o.Pod, kubeapi.NoResult)
+	awaited := !deleting && next.stage == ended && next.end.Reason == container.Exited && o.Spec.NodeName != "" && !hasNoResult(o.Pod)
 	orphaned := deleting && next.stage == ended && end.Reason == container.NodeLost
 	switch {
 	case awaited && kubeapi.Has(o.Pod, kubeapi.Exited):
@@ -134,6 +135,16 @@ func (t *term) report(ctx context.Context, o *object, next plan) error {
 		}
 	}
 	return t.wrote(o, t.api.Disrupt(ctx, o.Namespace, o.Name, o.UID, end))
+}
+
+// hasNoResult reports whether the kubelet of a pod that has exited will never give a result. One that restarts before it has told of
+// an eviction forgets that, and tries to start the pod again.
+func hasNoResult(pod *corev1.Pod) bool {
+	shutOut := func(c corev1.ContainerStatus) bool {
+		why := c.State.Waiting
+		return why != nil && (strings.Contains(why.Message, lentpod.NotAdmitted) || strings.Contains(why.Message, lentpod.KillMarker+container.Exited.String()))
+	}
+	return kubeapi.Has(pod, kubeapi.NoResult) || slices.ContainsFunc(slices.Concat(pod.Status.InitContainerStatuses, pod.Status.ContainerStatuses), shutOut)
 }
 
 // endOf returns why a pod that has not finished never will.

@@ -19,6 +19,7 @@ import (
 func TestOnlyItsKubeletsWordEndsAPodThatHasExited(t *testing.T) {
 	for name, c := range map[string]struct {
 		has      corev1.PodConditionType
+		waitsFor string
 		inLedger bool
 		written  string
 		deleted  bool
@@ -27,6 +28,9 @@ func TestOnlyItsKubeletsWordEndsAPodThatHasExited(t *testing.T) {
 		"it is later still":           {inLedger: true, has: kubeapi.Exited},
 		"another adapter takes over":  {has: kubeapi.Exited},
 		"the kubelet knows no result": {inLedger: true, has: kubeapi.NoResult, written: "NodeFault", deleted: true},
+		"it tries to start it again":  {has: kubeapi.Exited, waitsFor: "NRI: " + lentpod.NotAdmitted, written: "NodeFault", deleted: true},
+		"it tries that at once":       {inLedger: true, waitsFor: "NRI: " + lentpod.KillMarker + "exited", written: "NodeFault", deleted: true},
+		"its last word is of a wait":  {has: kubeapi.Exited, waitsFor: "NRI: " + lentpod.KillMarker + "starts wait"},
 	} {
 		var calls strings.Builder
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -46,7 +50,10 @@ func TestOnlyItsKubeletsWordEndsAPodThatHasExited(t *testing.T) {
 		}
 		term.Changed(&corev1.Pod{
 			ObjectMeta: metav1.ObjectMeta{UID: "a", Name: "a", Namespace: "team"}, Spec: corev1.PodSpec{SchedulerName: lentpod.SchedulerName, NodeName: "n"},
-			Status: corev1.PodStatus{Phase: corev1.PodRunning, Conditions: []corev1.PodCondition{{Type: c.has, Status: corev1.ConditionTrue}}},
+			Status: corev1.PodStatus{
+				Phase: corev1.PodRunning, Conditions: []corev1.PodCondition{{Type: c.has, Status: corev1.ConditionTrue}},
+				ContainerStatuses: []corev1.ContainerStatus{{State: corev1.ContainerState{Waiting: &corev1.ContainerStateWaiting{Message: c.waitsFor}}}},
+			},
 		})
 		term.core.settle(1)
 		err := term.sync("a")

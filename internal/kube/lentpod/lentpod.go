@@ -31,6 +31,9 @@ const Plugin = "sublet"
 // start. The API server holds back a status that has it, or LatchPath, until the pod is deleted with its reason.
 const KillMarker = "sublet-stopped: "
 
+// NotAdmitted is in the error of each container of a pod that its node knows nothing of, or no longer does.
+const NotAdmitted = KillMarker + "this node has not admitted the pod"
+
 // Overhead is the memory of a pod's shim and sandbox, which run outside batch's cgroup. A pod's spec requests it on top of the pod's own.
 const Overhead = 24 * grant.MiB
 

@@ -47,7 +47,7 @@ type runtimeContainer struct {
 }
 
 // ErrNotAdmitted is the refusal of a lent pod of which the node knows nothing.
-var ErrNotAdmitted = errors.New(lentpod.KillMarker + "this node has not admitted the pod")
+var ErrNotAdmitted = errors.New(lentpod.NotAdmitted)
 
 // Gate is the NRI plugin's view of one pod's admission. None of its methods waits, since services' starts queue behind the plugin.
 type Gate struct {

@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -82,7 +83,8 @@ type disk struct {
 	dropping           sync.Mutex // Held while entries are dropped.
 	syncing            sync.Mutex // Held to change synced. It is taken after dropping.
 	didAppend, didSync Signal
-	closing            sync.Mutex // Held while a snapshot is finished.
+	closing            sync.Mutex  // Held while a snapshot is finished.
+	electing           atomic.Bool // The library is saving a term or a vote.
 
 	mu        sync.Mutex
 	label     label
@@ -412,10 +414,14 @@ func (v votes) Set(key, value []byte) error {
 	if string(key) == keyVote && !v.mayVoteFor(string(value)) {
 		return errBehind
 	}
+	v.electing.Store(true)
+	defer v.electing.Store(false)
 	return v.save("save a vote", key, value, func() {})
 }
 
 func (v votes) SetUint64(key []byte, value uint64) error {
+	v.electing.Store(true)
+	defer v.electing.Store(false)
 	if string(key) != keyTerm {
 		return v.save("save a vote", key, binary.BigEndian.AppendUint64(nil, value), func() {})
 	}

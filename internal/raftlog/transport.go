@@ -103,7 +103,8 @@ func (t *transport) allowed(command any) bool {
 		return t.log.gate.mayVote(c.Term, Position{c.LastLogTerm, c.LastLogIndex})
 	case *raft.RequestPreVoteRequest:
 		t.seatCandidate(&c.RPCHeader, Position{c.LastLogTerm, c.LastLogIndex})
-		return t.log.gate.mayVote(c.Term, Position{c.LastLogTerm, c.LastLogIndex})
+		// The library would answer once its vote is saved, and invite a rival to stand in the term for which that vote is spent.
+		return !t.log.disk.electing.Load() && t.log.gate.mayVote(c.Term, Position{c.LastLogTerm, c.LastLogIndex})
 	case *raft.TimeoutNowRequest:
 		return caughtUp && t.log.options.Readiness() != Loading
 	case *raft.AppendEntriesRequest:

@@ -65,8 +65,26 @@ func workResumes(f *facts, r *Result) {
 			continue
 		}
 		r.count(slices.ContainsFunc(f.admitted[node], func(s *story) bool { return s.admitted > healed }))
-		if seen := f.grants[node]; len(seen) == 0 || seen[len(seen)-1].at < settled-time.Second {
-			r.violate(settled, "%s has no grant, %v after the last fault", node, settled-healed)
+		due := max(settled, min(f.backAfterReboot(node), lines[len(lines)-1].at))
+		inTime := func(s sighting) bool { return s.at >= due-time.Second && s.at <= max(due, f.phases[record.Finished]) }
+		if !slices.ContainsFunc(f.grants[node], inTime) {
+			r.violate(due, "%s has no grant, %v after the last fault", node, due-healed)
 		}
 	}
+}
+
+// backAfterReboot returns when a node must have a grant after its last reboot, or zero if it had none.
+func (f *facts) backAfterReboot(node string) (due record.Time) {
+	for _, x := range f.faults {
+		if x.Role != record.Node || x.Harm != record.Kill || !slices.Contains(x.Targets, node) {
+			continue
+		}
+		due = max(due, x.until+record.NameHeld+record.Relink)
+		for _, s := range f.admitted[node] {
+			if s.admitted < x.until && s.lost() {
+				due = max(due, s.ended+record.Relink)
+			}
+		}
+	}
+	return due
 }

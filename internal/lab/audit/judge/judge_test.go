@@ -415,6 +415,15 @@ var tales = map[string]func(t *tale, bad bool){
 		t.add(205, record.Event{Service: &record.Service{Node: "n"}})
 		t.grant(pick(bad, 200.0, 100), "c.1.2", room, room)
 	},
+	"work-resumes/only after the run": func(t *tale, bad bool) {
+		t.add(215, record.Event{Service: &record.Service{Node: "n"}})
+		t.grant(pick(bad, 200.0, 212), "c.1.2", room, room)
+	},
+	"work-resumes/after a reboot": func(t *tale, bad bool) {
+		t.fault(170, 173, record.Kill, record.Node, "n")
+		t.add(225, record.Event{Service: &record.Service{Node: "n"}})
+		t.grant(pick(bad, 217.5, 219), "c.1.2", room, room)
+	},
 }
 
 func TestEachCheckCatchesItsViolationAndNothingElse(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"sublet.example/sublet/internal/lab/audit/record"
@@ -78,6 +79,7 @@ type cluster struct {
 	runtimes  []string // The parts that are a containerd.
 	parts     map[string]*site.Process
 	nodes     map[string]*site.Node
+	rebooted  atomic.Int64 // A record.Time: when a node last was, or zero.
 }
 
 func (c *cluster) certs(name string) string { return filepath.Join(c.Dir, "certs", name) }

@@ -55,7 +55,7 @@ func (c *cluster) harm(f record.Fault, name string) (func() error, error) {
 		}
 		return func() error { return nil }, syscall.Kill(keepers[0], syscall.SIGKILL)
 	case f.Role == record.Node && f.Harm == record.Kill:
-		return node.Boot, node.PowerOff()
+		return func() error { c.rebooted.Store(int64(c.log.Now())); return node.Boot() }, node.PowerOff()
 	case f.Role == record.Node && f.Harm == record.Pause:
 		wake := node.Freeze()
 		return func() error { wake(); return nil }, nil

@@ -132,6 +132,9 @@ func (c *cluster) playSuite(ctx context.Context) error {
 	}
 	select {
 	case <-c.parts[schedulerName].Gone():
+		if at := record.Time(c.rebooted.Load()); at != 0 { // The last end may be the very report that frees its name.
+			sleep(ctx, max(0, at+record.NameHeld-c.log.Now())+record.Relink)
+		}
 		return nil
 	case err := <-observed:
 		return errors.Join(err, ctx.Err())

@@ -20,13 +20,3 @@ func Shows(t testing.TB, id, as string, broken error) {
 		t.Logf("expected to fail, for known bug %s: %v", id, broken)
 	}
 }
-
-// MayShow is Shows for a bug that needs the kernel or other processes to lose a race. They may not, so a promise that held proves nothing.
-func MayShow(t testing.TB, id, as string, broken error) {
-	t.Helper()
-	if broken == nil {
-		t.Logf("known bug %s did not show this time", id)
-		return
-	}
-	Shows(t, id, as, broken)
-}

@@ -21,13 +21,3 @@ func TestOnlyTheKnownFailurePasses(t *testing.T) {
 		}
 	}
 }
-
-func TestABugThatNeedsARaceMayStayHiddenButNotChange(t *testing.T) {
-	for broken, fails := range map[error]bool{nil: false, errors.New("it hung"): true, errors.New("lost 3 tasks"): false} {
-		v := &verdict{TB: t}
-		MayShow(v, "example", `lost \d+ tasks`, broken)
-		if v.failed != fails {
-			t.Errorf("with the outcome %v, failed is %t", broken, v.failed)
-		}
-	}
-}

@@ -174,7 +174,7 @@ func TestAPausedContainerGrowsNoFurther(t *testing.T) {
 			broken = fmt.Errorf("it grew from %v to %v", at, c.Memory)
 		}
 	}
-	knownbug.MayShow(t, "pause-leaks", "^it grew", broken)
+	knownbug.Shows(t, "pause-leaks", "^it grew", broken)
 }
 
 func TestAContainerThatHasStoppedGrowingRunsOnAtItsHigh(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/cgroup"
@@ -41,12 +42,12 @@ func TestBatchLeavesNoCacheActiveThatAnotherPaysFor(t *testing.T) {
 	if isActive() {
 		t.Skip("this kernel makes a new file's cache active")
 	}
-	r.run("reader", shell(strings.Repeat("cksum "+n.File("data")+"; ", 3)))
 	var broken error
-	for began := time.Now(); broken == nil && time.Since(began) < linuxtest.Patience; time.Sleep(100 * time.Millisecond) { // The figures lag.
+	for try, began := 0, time.Now(); broken == nil && time.Since(began) < linuxtest.Patience; try++ { // The figures lag, and the kernel may age the pages.
+		r.run(container.ID(fmt.Sprint("reader-", try)), shell(strings.Repeat("cksum "+n.File("data")+"; ", 3)))
 		if isActive() {
 			broken = fmt.Errorf("most of %s stays active", n.File("data"))
 		}
 	}
-	knownbug.MayShow(t, "shared-cache-turns-active", "stays active", broken)
+	knownbug.Shows(t, "shared-cache-turns-active", "stays active", broken)
 }

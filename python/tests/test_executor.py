@@ -184,3 +184,8 @@ class Executor(unittest.TestCase):
     def test_a_program_waits_for_its_calls_at_its_exit(self) -> None:
         program = "import sublet; sublet.Executor(cpu=0.1).submit(len, bytes(2 << 20)).add_done_callback(lambda f: print(f.result()))"
         self.assertEqual(subprocess.check_output([sys.executable, "-c", program]), b"2097152\n")
+
+    def test_a_scripts_globals_and_classes_behave_as_in_a_pool_of_processes(self) -> None:
+        script = [sys.executable, str(Path(__file__).with_name("own_classes.py"))]
+        here, there = (subprocess.check_output([*script, pool], text=True, timeout=120) for pool in ("processes", "sublet"))
+        self.assertEqual(there, here)

@@ -19,6 +19,7 @@ from typing import Any
 
 from . import _worker
 from ._errors import CallFailed, RemoteTraceback
+from ._pickles import load_result
 
 _SHORTEST, _USUAL, _LONGEST = 0.25, 2.0, 30.0
 """The seconds of work in a task. The shortest is much its start, the usual hardly, and a kill would lose too much of a longer one."""
@@ -73,7 +74,7 @@ class Call:
     def settle(self, outcome: _worker.Outcome) -> None:
         pickled, traceback, _ = outcome
         try:
-            value = pickle.loads(pickled)
+            value = load_result(pickled)
         except Exception as error:  # noqa: BLE001 - The future raises it.
             if not traceback:
                 return self.fail(error)

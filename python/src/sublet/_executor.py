@@ -12,12 +12,14 @@ from concurrent.futures import BrokenExecutor, Future
 from contextlib import ExitStack
 from functools import partial
 from types import TracebackType
-from typing import Any, ParamSpec, TypeVar, cast
+from typing import Any, ParamSpec, TypeVar
 
 from ._calls import Call, Function, Pace
 from ._client import Client
 from ._dispatcher import Dispatcher
 from ._errors import InvalidArgument
+from ._pickles import dumps
+from ._worker import Globals
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -49,7 +51,7 @@ class Executor(concurrent.futures.Executor):
             if name in _OF_A_WHOLE_JOB or name not in inspect.signature(Client.submit).parameters:
                 raise InvalidArgument(f"{name}: is not an option of an Executor")
         _check_count("max_workers", max_workers)
-        setup = b"" if initializer is None else _pickled(partial(initializer, *initargs))
+        setup = b"" if initializer is None else dumps(partial(initializer, *initargs))[0]
         self._own = ExitStack()
         client = client or self._own.enter_context(Client())
         self._dispatcher = Dispatcher(client, max_workers or 1000, python, setup, {"name": "executor"} | options)
@@ -60,7 +62,7 @@ class Executor(concurrent.futures.Executor):
 
     def submit(self, fn: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) -> Future[_T]:
         """Pickles a call at once, so that later changes to its arguments don't reach it. An error in that is the future's."""
-        chunk = _Chunk(lambda: self._function(fn, None), self._add, 1)
+        chunk = _Chunk(partial(self._function, fn, None), self._add, 1)
         return chunk.submit(fn, *args, **kwargs)
 
     def _add(self, calls: list[Call]) -> None:
@@ -74,12 +76,12 @@ class Executor(concurrent.futures.Executor):
     ) -> Iterator[_T]:
         """Gives the results in order. chunksize fixes the calls in each task; without it, that follows from how long they take."""
         _check_count("chunksize", chunksize)
-        function = self._function(fn, chunksize)
-        with _Chunk(lambda: function, self._add, chunksize or 1) as chunk:
+        with _Chunk(partial(self._function, fn, chunksize), self._add, chunksize or 1) as chunk:
+            chunk.function({})  # If it can't be pickled, that is said once, and now.
             return chunk.map(fn, *iterables, timeout=timeout, **more)
 
-    def _function(self, fn: Callable[..., object], chunksize: int | None) -> Function:
-        pickled, last = _pickled(fn), self._last
+    def _function(self, fn: Callable[..., object], chunksize: int | None, used: Globals) -> Function:
+        pickled, last = dumps((fn, used))[0], self._last
         self._last = pickled = last if pickled == last else pickled  # A run of calls shares one copy.
         while isinstance(fn, partial):
             fn = fn.func
@@ -109,14 +111,24 @@ class Executor(concurrent.futures.Executor):
 class _Chunk(concurrent.futures.Executor):
     """Pickles calls of one function, and hands them on so many at a time. It lends an Executor the standard map."""
 
-    def __init__(self, function: Callable[[], Function], add: Callable[[list[Call]], None], size: int) -> None:
-        self._function, self._add, self._size = function, add, size
+    def __init__(self, pickle: Callable[[Globals], Function], add: Callable[[list[Call]], None], size: int) -> None:
+        self._pickle, self._add, self._size = pickle, add, size
         self._held: list[Call] = []
+        self._function: Function | None = None
+        self._used: Globals = {}
+
+    def function(self, used: Globals) -> Function:
+        """Its pickle also has the globals that the arguments' code uses, so that those which refer to each other still do."""
+        if self._function is None or any(key not in self._used or self._used[key] is not value for key, value in used.items()):
+            self._function = self._pickle(self._used | used)
+            self._used |= used
+        return self._function
 
     def submit(self, fn: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) -> Future[_T]:
         future: Future[_T] = Future()
         try:
-            self._held.append(Call(future, self._function(), _pickled((args, kwargs))))
+            arguments, used = dumps((args, kwargs))
+            self._held.append(Call(future, self.function(used), arguments))
         except Exception as error:  # noqa: BLE001 - The future raises it.
             future.set_exception(error)
         if len(self._held) >= self._size:
@@ -134,12 +146,6 @@ class _Chunk(concurrent.futures.Executor):
 
 
 _TERMINATED = "the executor was terminated"
-
-
-def _pickled(value: object) -> bytes:
-    import cloudpickle  # Only an Executor needs it, and it is slow to import.
-
-    return cast(bytes, cloudpickle.dumps(value))
 
 
 def _check_count(field: str, value: int | None) -> None:

@@ -1,0 +1,50 @@
+"""A script whose calls use its own classes and globals. It prints the same on either kind of pool."""
+
+import sys
+import threading
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+
+import sublet
+
+notes: list[int] = []
+shelves = {"notes": notes}
+rate = 1
+model = ""
+locks: list[object] = []
+
+
+class Item:
+    def __init__(self, count: int) -> None:
+        self.count = count
+
+    def last_note(self) -> list[int]:
+        return notes[-1:]
+
+    def price(self) -> int:
+        return self.count * rate
+
+
+def note(item: Item) -> list[int]:
+    shelves["notes"].append(item.count)
+    return item.last_note()
+
+
+def load(name: str) -> None:
+    global model
+    model = name
+    locks.append(threading.Lock())
+
+
+def loaded() -> tuple[str, int]:
+    return model, len(locks)
+
+
+if __name__ == "__main__":
+    kind = partial(sublet.Executor, cpu=0.1, memory="128Mi") if sys.argv[1] == "sublet" else ProcessPoolExecutor
+    with kind(2, initializer=load, initargs=("small",)) as pool:
+        print("a function and a method share", list(pool.map(note, map(Item, range(4)))), pool.submit(note, Item(9)).result())
+        print("the initializer has set", pool.submit(loaded).result())
+        made = pool.submit(Item, 3).result()
+    rate = 10
+    print("the class is still ours", made.price(), Item(2).price())

@@ -176,6 +176,7 @@ func (s schedulerAPI) ListContainers(ctx context.Context, r *pb.ListContainersRe
 	response := &pb.ListContainersResponse{}
 	return response, inTurn(ctx, s.allowance(ctx).recordScans, func() error {
 		page, more, err := s.ledger.List(ctx, filter, limit)
+		response.ForgottenMayRun = s.status().Strays
 		if response.Containers = apipb.RecordsTo(page); more {
 			last := page[len(page)-1]
 			if response.NextPageToken = string(last.ID); filter.Newest {

@@ -19,7 +19,7 @@ const (
 	policyLag = 3 * time.Second
 )
 
-// AwaitDrained returns once a node that is being drained takes no work, and the ledger has no container on it.
+// AwaitDrained returns once a node that is being drained takes no work, and the ledger neither has a container on it nor may have forgotten one.
 // The ledger decides, and not the link: a node without a link may still be running work. It outlasts outages and rate limits.
 func (c *Client) AwaitDrained(ctx context.Context, node string) error {
 	for began := time.Now(); ; {
@@ -49,7 +49,7 @@ func (c *Client) drained(ctx context.Context, node string, settled bool) (bool, 
 	left, err := Read(ctx, c, Broker.ListContainers, &pb.ListContainersRequest{
 		Node: node, States: []pb.State{pb.State_STATE_INTENT, pb.State_STATE_RUNNING}, PageSize: 1,
 	})
-	return err == nil && len(left.GetContainers()) == 0, err
+	return err == nil && len(left.GetContainers()) == 0 && !left.GetForgottenMayRun(), err
 }
 
 // checkCordoned tells a broker that has yet to hear of a drain from a drain that somebody has lifted.

@@ -1608,8 +1608,10 @@ type ListContainersResponse struct {
 	Containers []*Container           `protobuf:"bytes,1,rep,name=containers,proto3" json:"containers,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The ledger was just restored or replaced, so containers that it has forgotten may be running too.
+	ForgottenMayRun bool `protobuf:"varint,3,opt,name=forgotten_may_run,json=forgottenMayRun,proto3" json:"forgotten_may_run,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListContainersResponse) Reset() {
@@ -1654,6 +1656,13 @@ func (x *ListContainersResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListContainersResponse) GetForgottenMayRun() bool {
+	if x != nil {
+		return x.ForgottenMayRun
+	}
+	return false
 }
 
 type DeleteCheckpointsRequest struct {
@@ -2065,12 +2074,13 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\x12)\n" +
 	"\x06reason\x18\x06 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06killed\x18\a \x01(\bR\x06killed\x12\x16\n" +
-	"\x06newest\x18\b \x01(\bR\x06newest\"v\n" +
+	"\x06newest\x18\b \x01(\bR\x06newest\"\xa2\x01\n" +
 	"\x16ListContainersResponse\x124\n" +
 	"\n" +
 	"containers\x18\x01 \x03(\v2\x14.sublet.v1.ContainerR\n" +
 	"containers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"B\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12*\n" +
+	"\x11forgotten_may_run\x18\x03 \x01(\bR\x0fforgottenMayRun\"B\n" +
 	"\x18DeleteCheckpointsRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\"5\n" +

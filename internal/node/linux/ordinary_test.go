@@ -49,7 +49,9 @@ func TestAProgramWithAddressSanitizerLinkedInRuns(t *testing.T) {
 	const source = `#include <unistd.h>
 		int main(void) { _exit(write(1, "ran\n", 4) != 4); }`
 	// At a random address, the program may lie where the sanitizer wants its own memory.
-	knownbug.Shows(t, "static-asan-is-stopped", "incompatible ASan runtimes", runsAsOnTheNode(t, source, "-fsanitize=address", "-static-libasan", "-no-pie"))
+	if err := runsAsOnTheNode(t, source, "-fsanitize=address", "-static-libasan", "-no-pie"); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestSpaceCanBeSetAsideInAFileThatIsOpenForAppending(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // mountProcAndExtras writes the node's own files in their folder. Once /proc is there too, it mounts each over the file that it is to
@@ -15,7 +16,11 @@ func (p *Plan) mountProcAndExtras() error {
 	originals := map[string]string{}
 	for at, content := range p.Extras {
 		original := filepath.Join(p.ExtrasDir, filepath.Base(at))
-		if err := errors.Join(os.MkdirAll(p.ExtrasDir, 0o755), os.WriteFile(original, content, 0o444)); err != nil {
+		if strings.HasPrefix(at, p.ExtrasDir+"/") {
+			original = at // It must work as it is spelled, ".." and all.
+		}
+		folder, _ := filepath.Split(original)
+		if err := errors.Join(os.MkdirAll(folder, 0o755), os.WriteFile(original, content, 0o444)); err != nil {
 			return NodeFault(err)
 		}
 		if at != original {

@@ -11,8 +11,9 @@
 package preload
 
 // Path is where a container should have the library. AddressSanitizer stops a program unless the name of its first library has
-// "libasan.so" in it. That is to make sure that it sees each call, and this library passes each on.
-const Path = "/dev/.sublet/preload-before-libasan.so"
+// "libasan.so" in it. That is to make sure that it sees each call, and this library passes each on. But one that is linked
+// in stops a program that maps a file of such a name. So only the way to the file has it.
+const Path = "/dev/.sublet/before-libasan.so/../preload.so"
 
 //nolint:unused // The assembly uses them.
 const (

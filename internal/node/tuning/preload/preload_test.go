@@ -2,6 +2,7 @@ package preload
 
 import (
 	"fmt"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,14 +14,15 @@ import (
 // preloaded returns what a command prints under the library.
 func preloaded(t *testing.T, advise bool, command ...string) string {
 	t.Helper()
-	library, path := Library(advise), filepath.Join(t.TempDir(), filepath.Base(Path))
+	library, path := Library(advise), t.TempDir()+Path
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); library == nil || err != nil {
 		t.Skip("this machine has no library, or no transparent huge pages")
 	}
 	if _, err := exec.LookPath(command[0]); err != nil {
 		t.Skip(err)
 	}
-	if err := os.WriteFile(path, library, 0o444); err != nil {
+	folder, _ := filepath.Split(path)
+	if err := errors.Join(os.MkdirAll(folder, 0o755), os.WriteFile(path, library, 0o444)); err != nil {
 		t.Fatal(err)
 	}
 	cmd := exec.CommandContext(t.Context(), command[0], command[1:]...)

@@ -32,4 +32,25 @@ Each is now a story of the same test.
 | What an exec left behind failed the task | Each exec's monitor notes its session, and those count as idle |
 | `tail -f` failed a task whose input was a pipe | It goes by whether `tail` is reading a pipe |
 
-A quiet worker that also listens on TCP, as for its metrics, still passes for a server.
+The independent test of data found the first and the last of these, and a reading found the second. Each is a story too.
+
+| Bug | Fix |
+| --- | --- |
+| `setsid worker \| gzip >out &` succeeded with a cut result. The worker printed only to the pipe, so it was killed as idle, and `gzip` ended cleanly | A process that waits on a pipe, and has read anything in the last 30 s, shows that work goes on |
+| A daemon that opened a named output for each line was killed after 5 s | A change to a named output counts as work, in those 5 s and in the last 30 |
+| The worker with a `Manager` passed again if a shell or `timeout` waited for it | Every process above the listener must be waiting for a child |
+
+So a server that logs through a pipe every few seconds now fails its task, as one that prints did.
+
+## A quiet worker that listens
+
+One that listens on TCP, as for its metrics, and shows no work for 30 s still passes for a server. I tried to tell them apart by the calls in which their threads wait, with Python's `http.server`:
+
+| Program | Its threads wait in |
+| --- | --- |
+| A server in a thread, with `while True: sleep(100)` | `clock_nanosleep`, `poll` |
+| A worker with that thread, and `sleep(100); print(1)` | `clock_nanosleep`, `poll` |
+| A server in a thread, with `Event().wait()` | `futex`, `poll` |
+| A worker with that thread, which joins a timer | `futex`, `poll`, `futex` |
+
+The first two differ only in code that has yet to run. So no rule fails the worker and lets the idle server of `server & client` pass.

@@ -128,6 +128,10 @@ s.listen()
 		"sender":     {python(`import socket, time; s = socket.socket(type=socket.SOCK_DGRAM); s.sendto(b"", ("127.0.0.1", 9)); time.sleep(1000)`), "out", "python3", stillOpen},
 		"helped":     {python("import os, time\nif os.fork(): time.sleep(1000)\n" + listens + "s.accept()"), "out", "python3", stillOpen},
 		"wrapped":    {"(" + python(listens+"s.accept()") + " wait) &", "", "python3", 0},
+		"feeding":    {"setsid sh -c 'while sleep 1; do echo row; done' 2>/dev/null | sort >out &", "out", "sort", stillOpen},
+		"appending":  {": >out; " + daemon("while sleep 0.2; do echo row >>out; done"), "out", "sh", stillOpen},
+		"sorted":     {"(/usr/bin/python3 -c '" + listens + "while True: print(1, flush=True); time.sleep(1)' | sort; :) &", "", "python3", stillOpen},
+		"managed":    {"(" + python("import os, time\nif os.fork(): time.sleep(1000)\n"+listens+"s.accept()") + " wait) &", "", "python3", stillOpen},
 		"fed":        {": >log; echo | tail -f log &", "", "tail", 0},
 		"asleep":     {python("import time; time.sleep(1000); print(1)"), "out", "python3", stillOpen},
 		"stream":     {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", "sleep", stillOpen},
@@ -163,7 +167,7 @@ s.listen()
 		end := r.end(id)
 		right := end.Reason == container.Exited && end.ExitCode == 0
 		if story.cause != 0 {
-			named := slices.Contains([]container.ID{"unmade", "writer", "last", "link", "matched", "shared", "leaderless"}, id)
+			named := slices.Contains([]container.ID{"unmade", "feeding", "writer", "last", "link", "matched", "shared", "leaderless"}, id)
 			right = end.Reason == container.BadOutput && end.Cause == story.cause && strings.Contains(end.Detail, "the output out") == named
 		}
 		if waited := time.Duration(end.Usage.Ended-end.Usage.Started) * time.Millisecond; waited < 30*time.Second { // A daemon has 5 s.

@@ -107,6 +107,14 @@ type leftoverLooker struct {
 	files int // Read so far.
 	// outputs is the named outputs, once all have been found. Every process sees the same, since none can change its root.
 	outputs map[proc.Inode]string
+	written time.Time // The last change of any that has been found.
+}
+
+func (l *leftoverLooker) addOutput(names map[proc.Inode]string, file unix.Statx_t, name string) {
+	names[proc.InodeInStatx(file)] = name
+	if changed := time.Unix(file.Ctime.Sec, int64(file.Ctime.Nsec)); changed.After(l.written) {
+		l.written = changed
+	}
 }
 
 func (l *leftoverLooker) pay() {
@@ -170,7 +178,7 @@ func (l *leftoverLooker) areIdleDaemons(pids []int) bool {
 	return !slices.ContainsFunc(daemons, l.mayAddOutput)
 }
 
-// mayAddOutput reports whether a daemon is at work, can write to a stream or a named output, or might yet make one.
+// mayAddOutput reports whether a daemon is at work, can write to a stream or a named output, might yet make one, or may just have written one.
 func (l *leftoverLooker) mayAddOutput(pid int) bool {
 	l.pay()
 	status, there := proc.ReadStatus(pid)
@@ -185,7 +193,7 @@ func (l *leftoverLooker) mayAddOutput(pid int) bool {
 	}
 	open, err := l.openForWriting(pid, outputs)
 	_, there = proc.ReadStatus(pid)
-	return there && (!all || open != "" || err != nil)
+	return there && (!all || time.Since(l.written) < leftoverGrace || open != "" || err != nil)
 }
 
 // namedOutputs returns the named outputs as a process sees them, and whether all are there.
@@ -205,7 +213,7 @@ func (l *leftoverLooker) namedOutputs(pid int) (names map[proc.Inode]string, all
 			all = false
 			continue
 		}
-		names[proc.InodeInStatx(file)] = name
+		l.addOutput(names, file, name)
 	}
 	if all {
 		l.outputs = maps.Clone(names)

@@ -21,7 +21,9 @@ const idleCPU = leftoverLimit / 2 / 20
 // activity is what the leftovers have done so far.
 type activity struct {
 	families map[int]proc.Family
-	printed  time.Time // The last write to standard output.
+	printed  time.Time      // The last write to standard output.
+	written  time.Time      // And to a named output.
+	read     map[int]uint64 // The bytes that each process has read.
 }
 
 // activity returns nil if it can't tell.
@@ -38,22 +40,38 @@ func (l *leftoverLooker) activity() *activity {
 	if err != nil {
 		return nil
 	}
-	return &activity{families, stdout.ModTime()}
+	read := map[int]uint64{}
+	for _, pid := range pids {
+		l.pay()
+		if read[pid], err = proc.BytesRead(pid); err != nil && !proc.IsGone(err) {
+			return nil
+		}
+	}
+	for eldest := range families { // Any will do that has not just gone.
+		if found, all := l.namedOutputs(proc.LiveThread(eldest)); all || len(found) > 0 {
+			break
+		}
+	}
+	return &activity{families, stdout.ModTime(), l.written, read}
 }
 
 // idle returns the leftovers that can be killed at no loss, or nothing if any may be at work. It leaves out filters that wait for
 // more input, which may only be waiting for these to go.
 func (l *leftoverLooker) idle() (pids []int) {
 	now := l.activity()
-	if now == nil || l.halfway == nil || !now.printed.Equal(l.halfway.printed) {
+	if now == nil || l.halfway == nil || !now.printed.Equal(l.halfway.printed) || !now.written.Equal(l.halfway.written) {
 		return nil
+	}
+	isFed := func(pid int) bool { // A filter may hold all that it has read until its input ends.
+		before, was := l.halfway.read[pid]
+		return was && now.read[pid] != before && proc.AwaitsPipe(pid)
 	}
 	execs := l.status().ExecSessions()
 	for eldest, f := range now.families {
 		switch session, _ := unix.Getsid(eldest); { // One that has gone has none.
 		case slices.Contains(execs, session): // Its output is not the task's.
 			pids = append(pids, f.PIDs...)
-		case f.CPU-l.halfway.families[eldest].CPU > idleCPU:
+		case f.CPU-l.halfway.families[eldest].CPU > idleCPU, slices.ContainsFunc(f.PIDs, isFed):
 			return nil
 		case l.onlyStandsBy(eldest, f):
 			pids = append(pids, f.PIDs...)
@@ -74,6 +92,6 @@ func (l *leftoverLooker) onlyStandsBy(eldest int, f proc.Family) bool {
 func (l *leftoverLooker) isServer(eldest int, f proc.Family) bool {
 	return slices.ContainsFunc(f.PIDs, func(pid int) bool {
 		reach := proc.Listens(pid, l.pay)
-		return reach == proc.Network || reach == proc.Local && (pid == eldest || proc.AwaitsChild(eldest))
+		return reach == proc.Network || reach == proc.Local && f.OnlyAwaited(pid, eldest)
 	})
 }

@@ -44,14 +44,14 @@ func (l *leftoverLooker) addArchived(names map[proc.Inode]string, pid int, name 
 			l.pay()
 		}
 		if file, err := proc.Statx(filepath.Join(folder, path), unix.AT_SYMLINK_NOFOLLOW); err == nil {
-			names[proc.InodeInStatx(file)] = name
+			l.addOutput(names, file, name)
 		}
 	}
 	entries, _ := fs.ReadDir(root.FS(), ".") // It has just been listed.
 	for _, entry := range entries {
 		if entry.Type() == fs.ModeSymlink && !strings.HasSuffix(name, "/") && takes(entry.Name()) { // A glob follows the links that it matches.
 			if file, err := proc.StatxAs(pid, filepath.Join(seen, entry.Name())); err == nil {
-				names[proc.InodeInStatx(file)] = name
+				l.addOutput(names, file, name)
 			}
 		}
 	}

@@ -1,0 +1,29 @@
+//go:build linux
+
+package proc
+
+import "github.com/prometheus/procfs"
+
+// BytesRead returns how much a process has read, from pipes too.
+func BytesRead(pid int) (uint64, error) {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	io, err := p.IO()
+	return io.RChar, err
+}
+
+// OnlyAwaited reports whether each of a member's ancestors, up to its family's eldest, is known to be waiting for a child.
+func (f Family) OnlyAwaited(member, eldest int) bool {
+	for range f.PIDs {
+		if member == eldest {
+			return true
+		}
+		s, err := readStat(member)
+		if member = s.parent; err != nil || !AwaitsChild(member) {
+			break
+		}
+	}
+	return false
+}

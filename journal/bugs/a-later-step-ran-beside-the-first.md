@@ -8,13 +8,18 @@ files that the first was writing again.
 **Cause.** A task adopted any container that it had, and took any end, though its job still waited. That is right when the earlier job's success is about to be read again, and wrong when it is lost.
 No retry is needed: a success that the ledger has forgotten does the same.
 
-**Fix.** While a job waits for one that has a task yet to start, an end of its containers counts as a kill, and those that run are stopped. The stop waits until that is stored, or a new leader would
+**Fix.** While a job needs the success of one that has to run again, an end of its containers counts as a kill, and those that run are stopped. The stop waits until that is stored, or a new leader would
 take it for a cancellation.
 
 Letting the later step finish first was passed over: it would show as succeeded even if the first then failed.
 
 **Cost.** Those steps run again. A step that is stopped may use its notice beside the first, but its result is thrown away.
 
-**Left.** From the code: with no store, a step that has no output can succeed while the first one's output is still being read. If that is then lost, the first runs again, and the step does not.
+**My first version** judged each end as it was read. The independent test of the core broke that twice:
 
-**Tests.** `TestAStepThatALostRetryStartedRunsAgainAfterTheNextRetry`, `TestStepsRunAgainAfterOneWhoseSuccessARestoreHasLost`.
+| How it showed | Fix |
+| --- | --- |
+| An `--after-any` step that had succeeded ran again, since the step before it had not yet heard that it was cancelled | Only a need for success counts. Such a step may run beside a retry anyway |
+| With no store, a step with no output succeeded while the first one's was still being read. That was then lost, and the first ran again beside the fourth | The ends wait, unconfirmed, until that output is read or lost |
+
+**Tests.** `TestAStepThatALostRetryStartedRunsAgainAfterTheNextRetry`, `TestStepsRunAgainAfterOneWhoseSuccessARestoreHasLost`, and the other two in `early_test.go`.

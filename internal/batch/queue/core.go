@@ -160,7 +160,7 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 		}
 		return
 	case t.hasCounted(r.ID): // It was early, or it ended after the ledger's backup.
-		if t.phase.queued() && (t.job.waits() || r.Stopping) {
+		if t.phase.queued() && (c.needs(t.job, anyJob) || r.Stopping) {
 			c.awaitGivenUp(t, r)
 		}
 		return
@@ -176,7 +176,7 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 		c.note(t)
 	}
 	c.setPhase(t, running)
-	c.watchIfWaiting(t.job)
+	c.noteIfAhead(t.job)
 	if t.job.group != nil {
 		c.adoptMember(now, t, r)
 	}
@@ -253,10 +253,9 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		s.Stop(id)
 	}
 	c.stops = c.stops[:0]
-	if c.behind() {
+	if c.judgeAhead(now); c.behind() {
 		return
 	}
-	c.giveUpEarly()
 	c.endBackoffs(now)
 	c.closeLagging(now)
 	c.sweepGroups(now)

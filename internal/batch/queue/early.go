@@ -4,13 +4,22 @@ import (
 	"slices"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/mono"
 )
 
 // A restored queue may find a step's containers, and yet lack the success that let those start. The earlier job then runs again, and may
-// write what they read. So such a container is early: its end is no result, and its task runs again once that job has ended.
+// write what they read. So such a container is early: its end is no result, and its task runs again once that job has succeeded.
+// While the earlier job's output is being read, which may yet be lost, that is not known.
 type early struct {
-	aheadOfTurn []*job    // They had a container while they waited. Whether that is early may show only once some output is lost.
-	givenUp     []givenUp // Oldest first.
+	aheadOfTurn []*aheadOfTurn
+	aheadByJob  map[*job]*aheadOfTurn // The same.
+	givenUp     []givenUp             // Oldest first.
+}
+
+// aheadOfTurn is a job that has had a container, though it awaits the success of an open one.
+type aheadOfTurn struct {
+	job  *job
+	ends []ending // They have yet to count, so the next session reads them again.
 }
 
 // givenUp is an early container. It is stopped once that is stored, or the next leader would take its end for a cancellation.
@@ -19,41 +28,69 @@ type givenUp struct {
 	vouched uint64 // The change that stores it has a higher one.
 }
 
-// isEarly reports whether a job waits for one that has a task yet to start.
-func (c *Core) isEarly(j *job) bool {
-	return slices.ContainsFunc(j.row.GetJob().GetAfter(), func(id uint64) bool {
+// needs reports whether a job awaits the success of an open one that passes a test.
+func (c *Core) needs(j *job, passes func(*job) bool) bool {
+	m := j.row.GetJob()
+	return slices.ContainsFunc(m.GetAfter(), func(id uint64) bool {
 		other := c.open[TaskID(id)]
-		return other != nil && (other.unfinished() > other.running || other.row.GetRevival() != nil)
+		return other != nil && !slices.Contains(m.GetAfterAny(), id) && passes(other)
 	})
 }
 
-func (j *job) waits() bool { return len(j.row.GetJob().GetAfter()) > 0 }
+func anyJob(*job) bool { return true }
 
-// watchIfWaiting is for a job that has adopted a container.
-func (c *Core) watchIfWaiting(j *job) {
-	if j.waits() && !slices.Contains(c.aheadOfTurn, j) {
-		c.aheadOfTurn = append(c.aheadOfTurn, j)
+func (c *Core) runsAgain(j *job) bool { return j.unfinished() > j.collecting && c.aheadByJob[j] == nil }
+
+func (e *early) holdsEnds() bool {
+	return slices.ContainsFunc(e.aheadOfTurn, func(a *aheadOfTurn) bool { return len(a.ends) > 0 })
+}
+
+// noteIfAhead is for a job that has had a container. It returns nil if that was in its turn.
+func (c *Core) noteIfAhead(j *job) *aheadOfTurn {
+	a := c.aheadByJob[j]
+	if a == nil && c.needs(j, anyJob) {
+		if a = (&aheadOfTurn{job: j}); c.aheadByJob == nil {
+			c.aheadByJob = map[*job]*aheadOfTurn{}
+		}
+		c.aheadOfTurn, c.aheadByJob[j] = append(c.aheadOfTurn, a), a
+	}
+	return a
+}
+
+// judgeAhead decides on each job that is ahead of its turn, once that can be done.
+func (c *Core) judgeAhead(now mono.Time) {
+	for i := 0; i < len(c.aheadOfTurn) && !c.behind(); {
+		a := c.aheadOfTurn[i]
+		isEarly := c.needs(a.job, c.runsAgain)
+		if !isEarly && c.needs(a.job, anyJob) {
+			i++
+			continue
+		}
+		c.aheadOfTurn = slices.Delete(c.aheadOfTurn, i, i+1)
+		delete(c.aheadByJob, a.job)
+		for _, e := range a.ends {
+			c.inTurn(now, func(now mono.Time) {
+				if t := c.taskOf(e.ID); t != nil {
+					e.early = isEarly && outcome(e.End) != Cancelled
+					c.countEnd(now, t, e)
+				}
+			})
+		}
+		if isEarly {
+			c.eachTaskOf(a.job, c.giveUp)
+		}
+	}
+	for ; len(c.givenUp) > 0 && c.givenUp[0].vouched < c.saved.vouched; c.givenUp = c.givenUp[1:] {
+		c.stops = append(c.stops, c.givenUp[0].id)
 	}
 }
 
-// giveUpEarly comes before any task is placed.
-func (c *Core) giveUpEarly() {
-	c.aheadOfTurn = slices.DeleteFunc(c.aheadOfTurn, func(j *job) bool {
-		if !c.isEarly(j) {
-			return !j.waits()
-		}
-		c.eachTaskOf(j, func(t *task) {
-			if t.phase == running && !t.hasCounted(t.Container) {
-				t.Kills++
-				t.count(t.Container)
-				c.note(t)
-				c.givenUp = append(c.givenUp, givenUp{t.Container, c.vouched})
-			}
-		})
-		return true
-	})
-	for ; len(c.givenUp) > 0 && c.givenUp[0].vouched < c.saved.vouched; c.givenUp = c.givenUp[1:] {
-		c.stops = append(c.stops, c.givenUp[0].id)
+func (c *Core) giveUp(t *task) {
+	if t.phase == running && !t.hasCounted(t.Container) {
+		t.Kills++
+		t.count(t.Container)
+		c.note(t)
+		c.givenUp = append(c.givenUp, givenUp{t.Container, c.vouched})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
 // runInTurn fails unless each step runs alone and in order, and succeeds.
@@ -74,4 +75,51 @@ func TestStepsRunAgainAfterOneWhoseSuccessARestoreHasLost(t *testing.T) {
 	w.ends[0] = container.Record{ID: "forgotten", State: container.Ended}
 	restore()
 	w.runInTurn(first, second, third)
+}
+
+func TestARestoreRepeatsNoStepThatFollowedAFailure(t *testing.T) {
+	w := newStoredWorld(t, 3)
+	first := w.array(1, nil)
+	report := w.array(1, afterAny(w.array(1, after(first))))
+	last := w.array(1, after(report))
+	w.settle()
+	restore := w.backUpQueue()
+	w.exit(3, first)
+	w.runInTurn(report, last)
+	restore()
+	w.settle()
+	w.want(report, Succeeded, 0)
+	w.want(last, Succeeded, 0)
+}
+
+func TestARestoredStepsSuccessWaitsForTheOutputOfTheStepBefore(t *testing.T) {
+	for _, lost := range []bool{true, false} {
+		w := newStoredWorld(t, 3)
+		first := w.array(1, nil)
+		second := w.array(1, after(first))
+		third := w.array(1, after(second))
+		w.settle()
+		restore := w.backUpQueue()
+		w.exitWithNoStore(w.running()[0], 0)
+		w.settle()
+		w.Collected(w.now, w.nextExit(), []*pb.OutputPart{{}})
+		w.settle()
+		w.exit(1, second)
+		must(0, w.retry(second))
+		w.settle()
+		w.exit(0, second)
+		w.settle()
+		restore()
+		w.settle()
+		w.restart()
+		if w.settle(); lost {
+			w.OutputLost(w.now, w.nextExit(), errAway)
+			w.runInTurn(first, second, third)
+			continue
+		}
+		w.Collected(w.now, w.nextExit(), []*pb.OutputPart{{}})
+		w.runInTurn(third)
+		w.want(second, Succeeded, 0)
+		w.want(third, Succeeded, 0)
+	}
 }

@@ -21,7 +21,22 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	if c.forgetStray(r.ID); t == nil {
 		return
 	}
-	present, ranAgain := t.Container == r.ID, c.ranAgain(t, r.ID)
+	ranAgain := c.ranAgain(t, r.ID)
+	if ahead := c.noteIfAhead(t.job); ahead != nil {
+		ahead.ends = append(ahead.ends, ending{Record: new(*r), ranAgain: ranAgain})
+	} else {
+		c.countEnd(now, t, ending{Record: r, ranAgain: ranAgain})
+	}
+}
+
+// ending is a container's end, with the reasons for which it may not be its task's last.
+type ending struct {
+	*container.Record
+	ranAgain, early bool
+}
+
+func (c *Core) countEnd(now mono.Time, t *task, e ending) {
+	r, present := e.Record, t.Container == e.ID
 	if t.hasCounted(r.ID) {
 		if present {
 			c.runAgain(now, t)
@@ -55,7 +70,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 		c.placer.Ended(now, t.nodeIndex, t.shape, now.Sub(t.startedAt), r.End.Reason)
 	}
 	c.learnPages(now, t, &r.End)
-	if c.endedByGroup(now, t, r) || r.End.Reason.Disrupted() || t.learnOutgrowth(r.End) || c.isEarly(t.job) && outcome(r.End) != Cancelled {
+	if c.endedByGroup(now, t, r) || r.End.Reason.Disrupted() || t.learnOutgrowth(r.End) || e.early {
 		t.Kills++
 		c.counts.Kills++
 		if present {
@@ -69,7 +84,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	if c.retryFailed(now, t, r, present) {
 		return
 	}
-	if ranAgain && outcome(r.End) != Succeeded { // As in reviveTask.
+	if e.ranAgain && outcome(r.End) != Succeeded { // As in reviveTask.
 		t.Retries, t.strikes = 0, strikes{}
 		c.note(t)
 		return

@@ -18,11 +18,12 @@ import (
 // job is a Job, as its unfinished tasks share it.
 type job struct {
 	Job
-	team    placement.Team
-	row     *pb.JobRow  // Nil unless it is listed. Its counts of queued and running tasks, and its state, are not kept up.
-	weight  grant.Bytes // Of its row, which names all of its outputs.
-	running uint32
-	spec    *container.Spec // Nil unless it was submitted to this Core, and there was room to hold it.
+	team       placement.Team
+	row        *pb.JobRow  // Nil unless it is listed. Its counts of queued and running tasks, and its state, are not kept up.
+	weight     grant.Bytes // Of its row, which names all of its outputs.
+	running    uint32
+	collecting uint32          // Of those.
+	spec       *container.Spec // Nil unless it was submitted to this Core, and there was room to hold it.
 	// held keeps its tasks out of the line. It is set while its row holds it, in memory or in the store. It says nothing
 	// of whether they have run: the job may be half cancelled, or its row from a backup.
 	held     bool

@@ -49,6 +49,7 @@ func (c *Core) setPhase(t *task, to phase) {
 		c.placer.Remove(&t.ticket)
 	case collecting:
 		delete(c.collecting, t.id)
+		t.job.collecting--
 	default:
 	}
 	t.job.running -= t.underway()
@@ -65,6 +66,7 @@ func (c *Core) setPhase(t *task, to phase) {
 	}
 	if to == collecting {
 		c.collecting[t.id] = t
+		t.job.collecting++
 	}
 	if to.charged() && !from.charged() {
 		c.placer.Use(t.shape.Team, t.shape.Request)

@@ -30,10 +30,11 @@ func (s *Scheduler) GetJob(ctx context.Context, who pki.Identity, id queue.TaskI
 
 // CancelJob cancels each task of a listed job, and returns it.
 func (s *Scheduler) CancelJob(ctx context.Context, who pki.Identity, id queue.TaskID) (*pb.Job, error) {
-	for first := true; ; first = false {
+	for taken := false; ; {
 		var busy bool
 		job, err := s.onJob(ctx, who, id, func(c *queue.Core, now mono.Time, id queue.TaskID) {
-			if first || c.BeingCancelled(id) { // A new term has yet to take it up.
+			if !taken || c.BeingCancelled(id) { // A new term has yet to take it up.
+				taken = c.Job(id) != nil
 				c.CancelJob(now, id)
 			}
 			busy = c.Busy(id)
@@ -41,7 +42,7 @@ func (s *Scheduler) CancelJob(ctx context.Context, who pki.Identity, id queue.Ta
 		if err == nil && queue.JobIsFinal(job) {
 			err = s.cancelForGood(ctx, who, id)
 		}
-		if err != nil || !busy {
+		if revived := !taken && !queue.JobIsFinal(job); err != nil || !busy && !revived {
 			return job, err
 		}
 	}

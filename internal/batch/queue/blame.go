@@ -80,7 +80,7 @@ func (c *Core) endedByGroup(now mono.Time, t *task, r *container.Record) bool {
 		c.giveRetriesBack(now, t)
 		c.excuseUndecided(now, g)
 	case g.undecided > 0:
-	case end.Reason == container.Stopped:
+	case end.Reason == container.Stopped, isError(end) && g.state == stopping:
 		return true
 	case isError(end) && (g.lostAnother(now, t) || c.lacksKilledMember(t) || t.Container == r.ID && c.joinedLate(now, t)):
 		if g.lost[t] && t.Container == r.ID { // Replacing members one by one does not mend it.
@@ -90,6 +90,30 @@ func (c *Core) endedByGroup(now mono.Time, t *task, r *container.Record) bool {
 		return true
 	}
 	return false
+}
+
+// noteForgotten follows the adoptions from a restored ledger. A member's container that it has forgotten is killed, and has no end.
+func (c *Core) noteForgotten(now mono.Time) {
+	for _, g := range c.allGroups {
+		c.eachTaskOf(g.job, func(t *task) {
+			if t.phase.queued() && t.tries != nil && t.Last != "" && !t.hasCounted(t.Last) {
+				g.noteKill(now, t)
+			}
+		})
+	}
+}
+
+// cancelStopped follows the ends that a restored queue has read again. A group restarts only for a member that has no container, so one
+// whose members were all stopped was cancelled.
+func (c *Core) cancelStopped(now mono.Time) {
+	for _, g := range slices.Clone(c.allGroups) {
+		var stopped uint32
+		c.eachTaskOf(g.job, func(t *task) { stopped += uint32(oneIf(c.stoppedLast[t.id] && t.phase.queued())) })
+		if stopped > 0 && stopped == g.job.unfinished() {
+			c.inTurn(now, func(now mono.Time) { c.CancelJob(now, g.job.ID) })
+		}
+	}
+	c.stoppedLast = nil
 }
 
 // joinedLate reports whether a member has lately been replaced beside peers that ran on, and that may take no newcomer.

@@ -141,12 +141,19 @@ func (c *Core) wall(now mono.Time) Time { return c.wallAt0 + Time(now.Sub(0).Mic
 func (c *Core) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 	c.leaveSession()
 	c.doubtNodes(now, opened)
+	behind := c.IsBehind(opened)
 	c.noteGap(now, opened)
 	c.word = opened.Session.Word()
 	for _, r := range opened.Unfinished {
 		c.inTurn(now, func(now mono.Time) { c.adopt(now, &r) })
 	}
 	c.hindsight = hindsight{reading: true, lastEnded: map[TaskID]container.ID{}}
+	if behind {
+		c.stoppedLast = map[TaskID]bool{}
+	}
+	if c.IsAhead(opened) {
+		c.inTurn(now, c.noteForgotten)
+	}
 	return c.read
 }
 
@@ -246,6 +253,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		c.session, c.lastEnded = s, nil
 		c.resumeChores(now)
 		c.endCancelled(now)
+		c.cancelStopped(now)
 	}
 	s.Confirm(c.saved.Read)
 	s.SetMark(c.saved.vouched)

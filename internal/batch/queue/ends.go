@@ -21,6 +21,9 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	if c.forgetStray(r.ID); t == nil {
 		return
 	}
+	if c.stoppedLast != nil && t.job.group != nil {
+		c.stoppedLast[t.id] = r.End.Reason == container.Stopped && !t.cancelling && !t.hasCounted(r.ID)
+	}
 	ranAgain := c.ranAgain(t, r.ID)
 	if ahead := c.noteIfAhead(t.job); ahead != nil {
 		ahead.ends = append(ahead.ends, ending{Record: new(*r), ranAgain: ranAgain})

@@ -123,6 +123,8 @@ func cutAttempt(s string) (session string, attempt uint64) {
 type hindsight struct {
 	reading   bool                    // The session has yet to catch up.
 	lastEnded map[TaskID]container.ID // For the tasks of listed jobs that have an end other than a success.
+	// stoppedLast says of each member of a group whether its last container was stopped. It is nil unless the queue is behind the ledger.
+	stoppedLast map[TaskID]bool
 }
 
 func (h *hindsight) awaitsHindsight() bool { return h.reading && len(h.lastEnded) > 0 }

@@ -42,9 +42,7 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 	case *linkv1.Frame_StoreSeen:
 		m.StoreSeen = &link.StoreSeen{ID: string(k.StoreSeen.GetId()), StandIn: string(k.StoreSeen.GetStandIn())}
 	case *linkv1.Frame_DeleteCheckpoints:
-		d := k.DeleteCheckpoints
-		m.DeleteCheckpoints = &link.DeleteCheckpoints{Pool: d.GetPool(), Keys: d.GetKeys(), SharedKeys: d.GetSharedKeys()}
-		err = apipb.CheckCheckpointKeys(m.DeleteCheckpoints.AllKeys())
+		m.DeleteCheckpoints, err = deletionFrom(k.DeleteCheckpoints)
 	case *linkv1.Frame_UsageQuery:
 		m.UsageQuery = &link.UsageQuery{Tag: k.UsageQuery.GetTag()}
 	case *linkv1.Frame_UsageReply:
@@ -192,4 +190,9 @@ func versionFrom(m *linkv1.Version) grant.Version {
 
 func stampFrom(m *linkv1.Stamp) api.Stamp {
 	return api.Stamp{Era: m.GetEra(), At: time.Duration(m.GetAt())}
+}
+
+func deletionFrom(m *linkv1.DeleteCheckpoints) (*link.DeleteCheckpoints, error) {
+	d := &link.DeleteCheckpoints{Pool: m.GetPool(), Keys: m.GetKeys(), SharedKeys: m.GetSharedKeys()}
+	return d, apipb.CheckCheckpointKeys(d.AllKeys())
 }

@@ -50,6 +50,8 @@ func (c *counter) Write(b []byte) (int, error) {
 // ErrTooLarge is a folder with too many bytes or entries.
 var ErrTooLarge = errors.New("the folder is over its limit")
 
+var errManyEntries = fmt.Errorf("%w of entries", ErrTooLarge)
+
 // Tree is files to pack, by paths that start at its top. It is not an [fs.FS], which refuses names that are not UTF-8.
 type Tree interface {
 	Lstat(name string) (fs.FileInfo, error)
@@ -85,6 +87,8 @@ type Options struct {
 type Listing struct {
 	tree    Tree
 	sparse  bool
+	filled  int64 // The longest hole that is packed as zeros.
+	most    int   // Of entries.
 	headers []*tar.Header
 	size    counter              // Of the archive.
 	left    int64                // Of the limit.
@@ -94,33 +98,49 @@ type Listing struct {
 }
 
 // List lists files, folders and links, and leaves out sockets and pipes. A tree that has not changed gives the same archive again.
-func List(tree Tree, options Options) (*Listing, error) {
-	top, err := tree.Lstat(".")
-	if err != nil {
-		return nil, err
-	}
-	l := &Listing{tree: tree, sparse: options.Sparse, top: top, size: 2 * tarBlock, left: int64(options.Limit), named: map[[2]uint64]string{}, lengths: map[string]int64{}}
-	for dirs := []string{"."}; len(dirs) > 0; dirs = dirs[1:] {
-		infos, err := tree.ReadDir(dirs[0])
-		if err != nil {
+func List(tree Tree, options Options) (*Listing, error) { return listWithin(tree, options, maxEntries) }
+
+// listWithin fills ever longer holes until the entries are few enough.
+func listWithin(tree Tree, options Options, most int) (*Listing, error) {
+	for filled := int64(0); ; filled = max(holeSize, 4*filled) {
+		l := &Listing{
+			tree: tree, sparse: options.Sparse, filled: filled, most: most, size: 2 * tarBlock, left: int64(options.Limit),
+			named: map[[2]uint64]string{}, lengths: map[string]int64{},
+		}
+		switch err := l.addAll(options.Match); {
+		case err == nil:
+			return l, nil
+		case !errors.Is(err, errManyEntries) || len(l.lengths) == 0 || filled >= int64(options.Limit)/4:
 			return nil, err
+		}
+	}
+}
+
+func (l *Listing) addAll(match func(name string) bool) (err error) {
+	if l.top, err = l.tree.Lstat("."); err != nil {
+		return err
+	}
+	for dirs := []string{"."}; len(dirs) > 0; dirs = dirs[1:] {
+		infos, err := l.tree.ReadDir(dirs[0])
+		if err != nil {
+			return err
 		}
 		slices.SortFunc(infos, func(a, b fs.FileInfo) int { return cmp.Compare(a.Name(), b.Name()) })
 		for _, info := range infos {
 			chore.Yield()
-			if dirs[0] == "." && options.Match != nil && !options.Match(info.Name()) {
+			if dirs[0] == "." && match != nil && !match(info.Name()) {
 				continue
 			}
 			name := path.Join(dirs[0], info.Name())
 			if err := l.addEntry(name, info); err != nil {
-				return nil, err
+				return err
 			}
 			if info.IsDir() {
 				dirs = append(dirs, name)
 			}
 		}
 	}
-	return l, nil
+	return nil
 }
 
 // Size is how many bytes Pack writes.
@@ -210,15 +230,19 @@ func (l *Listing) addPieces(whole tar.Header) error {
 		return l.add(&h)
 	}
 	for from, to := int64(0), int64(0); ; {
-		if err := cmp.Or(err, piece(from, to)); err != nil {
+		next, err := f.Seek(to, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) {
+			return cmp.Or(piece(from, to), piece(whole.Size, whole.Size))
+		}
+		if err == nil && (to == 0 || next-to > l.filled) {
+			from, err = next, piece(from, to)
+		}
+		if err == nil {
+			to, err = f.Seek(next, unix.SEEK_HOLE)
+		}
+		if err != nil {
 			return err
 		}
-		if from, err = f.Seek(to, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
-			return piece(whole.Size, whole.Size)
-		} else if err != nil {
-			return err
-		}
-		to, err = f.Seek(from, unix.SEEK_HOLE)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAFileWithMoreHolesThanAnArchiveHasEntriesIsPacked(t *testing.T) {
-	const rows, most = 100, 20
+	const rows, most = 30, 20
 	from, fromErr := os.OpenRoot(t.TempDir())
 	to, toErr := os.OpenRoot(t.TempDir())
 	if err := errors.Join(fromErr, toErr); err != nil {
@@ -20,12 +20,12 @@ func TestAFileWithMoreHolesThanAnArchiveHasEntriesIsPacked(t *testing.T) {
 	defer to.Close()
 	f, err := from.Create("matrix")
 	for row := int64(0); row < rows && err == nil; row++ {
-		_, err = f.WriteAt([]byte{byte(row) + 1}, row*3*holeSize)
+		_, err = f.WriteAt([]byte{byte(row) + 1}, row*60*holeSize)
 	}
-	if err := errors.Join(err, f.Close()); err != nil {
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		t.Fatal(err)
 	}
-	l, err := listWithin(Folder{from}, Options{Limit: 2 * grant.MiB, Sparse: true}, most)
+	l, err := listWithin(Folder{from}, Options{Limit: 8 * grant.MiB, Sparse: true}, most)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -193,7 +193,10 @@ func (l *Listing) add(h *tar.Header) error {
 		maps.Copy(records, h.PAXRecords)
 		h.PAXRecords = records
 	}
-	if l.left -= h.Size; l.left < 0 || len(l.headers) >= maxEntries {
+	if len(l.headers) >= l.most {
+		return fmt.Errorf("%w, at %s", errManyEntries, h.Name)
+	}
+	if l.left -= h.Size; l.left < 0 {
 		return fmt.Errorf("%w, at %s", ErrTooLarge, h.Name)
 	}
 	l.headers, l.size = append(l.headers, h), l.size+counter((h.Size+tarBlock-1)/tarBlock*tarBlock)

@@ -3,6 +3,7 @@
 package metrics
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -24,7 +25,7 @@ const maxConns = 32
 
 // Listen opens a host:port. Without credentials it must be on loopback.
 func Listen(address string, credentials *pki.Credentials) (net.Listener, error) {
-	tcp, err := net.ResolveTCPAddr("tcp", address)
+	tcp, err := net.ResolveTCPAddr("tcp", cmp.Or(address, "127.0.0.1:0")) // Package net takes an empty one for every interface.
 	if err != nil {
 		return nil, err
 	}

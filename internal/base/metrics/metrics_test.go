@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -64,5 +65,16 @@ func TestMetricsAndHealth(t *testing.T) {
 		if reply.Status != status || !strings.Contains(string(body), text) {
 			t.Errorf("%s: got %s, %.200s; want %s", path, reply.Status, body, want)
 		}
+	}
+}
+
+func TestAnEmptyAddressStaysOnLoopback(t *testing.T) {
+	l, err := Listen("", pkitest.New(t).Credentials(pki.Broker, "b"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	if !l.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		t.Errorf("it listens on %v", l.Addr())
 	}
 }

@@ -23,7 +23,7 @@ const lastOutput = 256 << 10
 
 // OutputElsewhere returns an error that says where to look, if an id is that of a pod which has not been killed.
 func (l Layout) OutputElsewhere(id container.ID) error {
-	if rundir.CheckID(id) != nil || !l.folder(id).Has(recordFile) {
+	if admitted := rundir.CheckID(id) == nil && l.folder(id).Has(recordFile); !admitted {
 		return nil
 	}
 	if m, ended := l.folder(id).Mark(rundir.Ended); ended && m.End.Reason != container.Exited {

@@ -71,3 +71,19 @@ What the audit covers: a kill, a pause and a cut of the adapter, the agent, the 
 ## The strict audit
 
 The seeds 4101, 4102 and 4103 were chosen before any of these runs. A seed picks the moment of each fault.
+
+Four things that had been changed after failures are undone. The judge excuses no second start, and has the case of a rerun after the end again. Jobs are suspended. The agent's three brief kills no longer fall between surges.
+
+`true-reasons` gained one case: a pod whose own record has an exit while containerd was dead may end as `node_fault`. That is how [the gate now ends it](../bugs/the-runtime-loses-an-exit-code.md).
+
+| Run | Seed | Outcome |
+| --- | --- | --- |
+| 1 | 4101 | No record. Its files were deleted by accident as it set up |
+| 2 | 4101 | Stalled after 11 of 23 faults, and was stopped. 87 admissions, 15 kills and 3 surges. No pod started twice, and no restore was late |
+
+4102 and 4103 have not been run. Run 2 showed two things.
+
+- **A habit came back with no new surge.** After two surges a node keeps room for a third, for 12 times the mean age of what runs, and at least 5 minutes. It lent again after that. But as the new pods aged, that span
+  took the old surges back in. So 7 minutes after the last surge, an idle node offered 112Mi, and could have for an hour. Even without that, the waits make the deck about 45 minutes long.
+- **`true-reasons` named one pod,** which exited 1.1 s before containerd's kill was recorded. The rig dates a fault once the guest's command has returned, and that one had been sent within the second of the exit.
+  The record now also has how long a fault took to begin, and the new case counts from there.

@@ -72,7 +72,7 @@ Finished was 0.68 to 0.71 on 8 cores, and 0.75 on 30. Alone, the services were o
 **Kept did not rise on 8 cores, and on 30 its rise of 0.01 to 0.02 is within the noise.** The offer now loses nothing on 8 cores, but I had expected 0.75. 0.3.0 kept 0.05 less with these seeds than with the earlier ones, so they may be harder.
 The rule before these changes was not run on them, so the full runs show no gain that is surely theirs. Finished rose from 0.76-0.80 of the plain cgroup's, with the same doubt.
 
-## The real surge is not settled
+## The real surge
 
 `BenchmarkSurge` on 8 cores, in three alternating runs. **I ran the three cases at once, which was a mistake**: most runs report about 16 cores of outside work. Figures are the longest disturbance, in ms.
 
@@ -82,5 +82,27 @@ The rule before these changes was not run on them, so the full runs show no gain
 | Mixed batch | 0, 500, 0 | 100, 100, 500 |
 | Huge batch, and a frozen agent | 0, **7,700**, 2,000 | **2,400**, 1,800, 0 |
 
-The 7.7 s would break the first promise. It was neither traced nor run again by itself, and the keeper shares the alarm that was changed here.
-The node also killed 7 to 14 containers before each surge, where 0.3.0 killed 0 to 3, and 7 and 12 in its first round. That cause is not known either.
+The 7.7 s would break the first promise, and the keeper shares the alarm that was changed here. The node also killed 7 to 14 containers before each surge, where 0.3.0 killed 0 to 3, and 7 and 12 in its first round.
+
+So the case with a frozen agent was run again by itself: ten times each in turn, at 0705d4e5 and on 0.3.0. The node had 4 cores to itself, while other work kept 7 to 25 of the machine's other 28 busy. Times are in ms.
+
+| Run | 0705d4e5: disturbed | Slowest request | Had its memory | Killed before | 0.3.0: disturbed | Slowest request | Had its memory | Killed before |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 400 | 50 | 796 | 5 | 300 | 73 | 1,031 | 1 |
+| 2 | 200 | 61 | 629 | 4 | 200 | 76 | 1,196 | 0 |
+| 3 | 0 | 32 | 786 | 4 | 400 | 53 | 1,108 | 2 |
+| 4 | 0 | 35 | 777 | 6 | 500 | 62 | 689 | 3 |
+| 5 | 200 | 48 | 781 | 6 | 400 | 69 | 761 | 0 |
+| 6 | 0 | 53 | 823 | 4 | 0 | 84 | 902 | 4 |
+| 7 | 200 | 47 | 786 | 4 | 200 | 86 | 1,622 | 0 |
+| 8 | 0 | 61 | 680 | 5 | 200 | 48 | 740 | 2 |
+| 9 | 0 | 27 | 733 | 4 | 500 | 63 | 878 | 0 |
+| 10 | 0 | 48 | 751 | 4 | 0 | 62 | 716 | 0 |
+
+Three earlier runs lost their logs to an accident. The first, of 0.3.0, had shown 0, 32, 731 and 2. The second, of 0705d4e5, had killed four before its surge; its times and the third's were never read.
+
+**No run was disturbed for over 0.5 s**, and the kernel killed nothing. The state of every thread on those cores was read five times a second, and none was blocked at over three readings in a row.
+So there was no stall to trace. The likeliest cause of the 7.7 s is the three cases running at once, but that is not proven, and 8 cores were not tried again. The stalls of 7 s in [the audit](stalls.md) did not show here either.
+
+The kills before the surge were a bug: a new node took its containers for short-lived, and gave newcomers only a second to wait for room.
+Five runs of later builds, two of them with traces, were disturbed for 200, 0, 0, 0 and 100 ms. The last three had the fix, and one such kill each.

@@ -52,8 +52,9 @@ func TestARestoredQueueTellsAGroupsCancelFromItsRestart(t *testing.T) {
 		if w.settleFor(3 * mendWithin); len(w.running()) > 0 {
 			t.Fatalf("%v were not stopped", w.running())
 		}
-		w.refuse = 0
+		w.refuse, w.confirmed, w.poolMark = 0, 0, 0 // No heartbeat has told the ledger, so only its folder shows the restore.
 		restore()
+		w.RaiseAlarm(w.now)
 		if w.settleFor(mendWithin); !cancelled {
 			w.wantRunning(group, group+1)
 		} else if state := w.stateOf(group); state != pb.JobState_JOB_STATE_CANCELLED || len(w.order) != 2 {

@@ -141,16 +141,12 @@ func (c *Core) wall(now mono.Time) Time { return c.wallAt0 + Time(now.Sub(0).Mic
 func (c *Core) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 	c.leaveSession()
 	c.doubtNodes(now, opened)
-	behind := c.IsBehind(opened)
 	c.noteGap(now, opened)
 	c.word = opened.Session.Word()
 	for _, r := range opened.Unfinished {
 		c.inTurn(now, func(now mono.Time) { c.adopt(now, &r) })
 	}
 	c.hindsight = hindsight{reading: true, lastEnded: map[TaskID]container.ID{}}
-	if behind {
-		c.stoppedLast = map[TaskID]bool{}
-	}
 	if c.IsAhead(opened) {
 		c.inTurn(now, c.noteForgotten)
 	}

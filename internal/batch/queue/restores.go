@@ -59,7 +59,11 @@ func (c *Core) noteGap(now mono.Time, opened *api.Opened) {
 }
 
 // RaiseAlarm has it stored that the queue may lack tasks.
-func (c *Core) RaiseAlarm(now mono.Time) { c.gap = max(time.Microsecond, now.Sub(c.born)) }
+func (c *Core) RaiseAlarm(now mono.Time) {
+	if c.gap = max(time.Microsecond, now.Sub(c.born)); c.stoppedLast == nil && c.session == nil {
+		c.stoppedLast = map[TaskID]bool{}
+	}
+}
 
 // guessVouched is for a queue that a leader of 0.2.0 stored last. No mark that its own history gave can be higher, as
 // each change adds one at most to the next id.
@@ -123,8 +127,6 @@ func cutAttempt(s string) (session string, attempt uint64) {
 type hindsight struct {
 	reading   bool                    // The session has yet to catch up.
 	lastEnded map[TaskID]container.ID // For the tasks of listed jobs that have an end other than a success.
-	// stoppedLast says of each member of a group whether its last container was stopped. It is nil unless the queue is behind the ledger.
-	stoppedLast map[TaskID]bool
 }
 
 func (h *hindsight) awaitsHindsight() bool { return h.reading && len(h.lastEnded) > 0 }

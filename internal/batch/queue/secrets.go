@@ -2,6 +2,7 @@ package queue
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"unicode/utf8"
@@ -9,6 +10,7 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -18,59 +20,110 @@ const (
 	maxTeamSecrets = 256
 )
 
-// secrets is by team, and then by name.
-type secrets map[string]map[string]*pb.SecretRow
+// errSealed passes once the key is back, or the secret has been set again.
+var errSealed = errors.New("the scheduler lacks the key of a secret")
+
+// Keyring opens the sealed values of secrets. It must not wait.
+type Keyring interface {
+	// Open takes a [SecretName], and returns nil if it lacks the key.
+	Open(name string, sealed []byte) []byte
+}
+
+type secrets struct {
+	rows map[string]map[string]*pb.SecretRow // By team, and then by name.
+	keys Keyring                             // Nil until SetKeyring.
+}
+
+// SecretName is unique in a queue, since a name holds no space.
+func SecretName(s *pb.Secret) string { return s.GetName() + " " + s.GetTeam() }
+
+// DeletesSecret reports whether a row has no value.
+func DeletesSecret(row *pb.SecretRow) bool { return len(row.GetValue())+len(row.GetSealed()) == 0 }
+
+// SetKeyring comes before the Core leads.
+func (c *Core) SetKeyring(keys Keyring) { c.secrets.keys = keys }
 
 // SetSecret adds or replaces a secret, or deletes it if the row has no value. It reports whether there was one.
 func (c *Core) SetSecret(row *pb.SecretRow) (had bool, _ error) {
-	team := c.secrets[row.GetSecret().GetTeam()]
+	team := c.secrets.rows[row.GetSecret().GetTeam()]
 	had = team[row.GetSecret().GetName()] != nil
-	if !had && len(row.GetValue()) > 0 && len(team) >= maxTeamSecrets {
+	if !had && !DeletesSecret(row) && len(team) >= maxTeamSecrets {
 		return false, badField("name", "is new, and a team has at most %d secrets", maxTeamSecrets)
 	}
 	c.ReplaySecrets(row)
-	c.unsaved.Secrets, c.weight = append(c.unsaved.Secrets, row), c.weight+rowWeight+grant.Bytes(len(row.GetValue()))
+	c.unsaved.Secrets, c.weight = append(c.unsaved.Secrets, row), c.weight+rowWeight+grant.Bytes(len(row.GetValue())+len(row.GetSealed()))
 	return had, nil
 }
 
 // ReplaySecrets is [Core.Replay] for secrets.
 func (c *Core) ReplaySecrets(rows ...*pb.SecretRow) {
-	if c.secrets == nil {
-		c.secrets = secrets{}
+	s := &c.secrets
+	if s.rows == nil {
+		s.rows = map[string]map[string]*pb.SecretRow{}
 	}
 	for _, row := range rows {
 		team, name := row.GetSecret().GetTeam(), row.GetSecret().GetName()
 		switch {
-		case len(row.GetValue()) == 0:
-			delete(c.secrets[team], name)
-		case c.secrets[team] == nil:
-			c.secrets[team] = map[string]*pb.SecretRow{name: row}
+		case DeletesSecret(row):
+			delete(s.rows[team], name)
+		case s.rows[team] == nil:
+			s.rows[team] = map[string]*pb.SecretRow{name: row}
 		default:
-			c.secrets[team][name] = row
+			s.rows[team][name] = row
 		}
 	}
 }
 
-// Secrets lists a team's, by name.
-func (c *Core) Secrets(team string) []*pb.Secret {
-	return apipb.Each(slices.Sorted(maps.Keys(c.secrets[team])), func(name string) *pb.Secret { return c.secrets[team][name].GetSecret() })
+// SecretRows returns those of all teams, as they are stored, in any order. The caller must not change them.
+func (c *Core) SecretRows() (rows []*pb.SecretRow) {
+	for _, team := range c.secrets.rows {
+		rows = slices.AppendSeq(rows, maps.Values(team))
+	}
+	return rows
 }
 
-// CheckSecrets fails if a task of a team could not be given one of some secrets now.
+// Secrets lists a team's, by name.
+func (c *Core) Secrets(team string) []*pb.Secret {
+	rows := c.secrets.rows[team]
+	return apipb.Each(slices.Sorted(maps.Keys(rows)), func(name string) *pb.Secret { return rows[name].GetSecret() })
+}
+
+// CheckSecrets fails if a task of a team would fail for one of some secrets.
 func (c *Core) CheckSecrets(team string, refs []container.SecretRef) error {
 	for _, ref := range refs {
-		if _, err := c.secrets.value(team, ref); err != nil {
+		if _, err := c.secrets.value(team, ref); err != nil && !errors.Is(err, errSealed) {
 			return err
 		}
 	}
 	return nil
 }
 
+// awaitKey has a task wait, and reports true, if one of its secrets can't be opened. Its spec is held.
+func (c *Core) awaitKey(now mono.Time, t *task) bool {
+	t.lacksKey = slices.ContainsFunc(c.specOf(t).Secrets, func(ref container.SecretRef) bool {
+		_, err := c.secrets.value(t.job.teamName(), ref)
+		return errors.Is(err, errSealed)
+	})
+	if t.lacksKey {
+		c.dropSpec(t)
+		c.backOff(t, now.Add(lookAgain))
+	}
+	return t.lacksKey
+}
+
+const explainSealed = "the scheduler lacks the key that one of its secrets was encrypted with. Set its secrets again, or have the key's file put back in the scheduler's --secret-keys"
+
 func (s secrets) value(team string, ref container.SecretRef) ([]byte, error) {
-	value := s[team][ref.Name].GetValue()
+	row := s.rows[team][ref.Name]
+	value := row.GetValue()
+	if len(row.GetSealed()) > 0 && s.keys != nil {
+		value = s.keys.Open(SecretName(row.GetSecret()), row.GetSealed())
+	}
 	switch {
-	case len(value) == 0:
+	case row == nil:
 		return nil, badField("secrets", "team %s has no secret %s", team, ref.Name)
+	case len(value) == 0:
+		return nil, errSealed
 	case ref.Env != "" && (!utf8.Valid(value) || slices.Contains(value, 0)):
 		return nil, badField("secrets", "%s is not UTF-8 text, so a task can have it only as a file", ref.Name)
 	}
@@ -79,8 +132,10 @@ func (s secrets) value(team string, ref container.SecretRef) ([]byte, error) {
 
 // resolve returns a spec with its secrets' values. If one can't be had, it has none of them, and the node fails its start.
 func (s secrets) resolve(team string, spec *container.Spec) *container.Spec {
+	values := map[string][]byte{}
 	lacking := slices.DeleteFunc(slices.Clone(spec.Secrets), func(ref container.SecretRef) bool {
-		_, err := s.value(team, ref)
+		var err error
+		values[ref.Name], err = s.value(team, ref)
 		return err == nil
 	})
 	if len(lacking) > 0 {
@@ -88,7 +143,7 @@ func (s secrets) resolve(team string, spec *container.Spec) *container.Spec {
 		doomed.Secrets = lacking
 		return &doomed
 	}
-	return withSecrets(spec, func(name string) []byte { return s[team][name].GetValue() })
+	return withSecrets(spec, func(name string) []byte { return values[name] })
 }
 
 func withSecrets(spec *container.Spec, value func(name string) []byte) *container.Spec {

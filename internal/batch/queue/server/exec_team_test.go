@@ -41,7 +41,9 @@ func TestASubmitterWhoHasLeftATeamCannotEnterItsTasks(t *testing.T) {
 	ca := pkitest.New(t)
 	s := alone(t, ca, t.TempDir(), false, func(s *Scheduler) {
 		s.execs = func() *client.Execs { return &client.Execs{Clients: []subletv1connect.ExecServiceClient{execsAll{}}} }
-		s.inputs = func() *client.Inputs { return &client.Inputs{Clients: []subletv1connect.InputServiceClient{execsAll{}}} }
+		s.inputs = func() *client.Inputs {
+			return &client.Inputs{Clients: []subletv1connect.InputServiceClient{execsAll{}}}
+		}
 		s.outputs = func() *client.Servers[subletv1connect.SchedulerServiceClient] {
 			return &client.Servers[subletv1connect.SchedulerServiceClient]{Clients: []subletv1connect.SchedulerServiceClient{logsAll{}}}
 		}

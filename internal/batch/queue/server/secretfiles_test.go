@@ -37,12 +37,15 @@ func TestASecretCannotBeReadFromTheSchedulersFolder(t *testing.T) {
 	s, _ := aloneWithToken(t, dir)
 	s.stop()
 	folder := os.DirFS(dir)
-	knownbug.Shows(t, "secrets-rest-unencrypted", "has its value", fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
+	err := fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() && bytes.Contains(must(fs.ReadFile(folder, name)), []byte(tokenValue)) {
 			return fmt.Errorf("%s has its value", name)
 		}
 		return err
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func TestASecretsFileInThePlaceOfAFileOfAnInputFolderIsRefused(t *testing.T) {

@@ -62,8 +62,10 @@ type Grant struct {
 	Amount Resources
 	// Allocated is the sum of the requests of the node's unfinished containers.
 	Allocated Resources
-	Lease     Lease
-	Outlook   Outlook
+	// Guests is what the containers of other pools request, as after the node has changed pool. A session does not count those.
+	Guests  Resources
+	Lease   Lease
+	Outlook Outlook
 	// Cursor is where the ends that Amount reflects stop. Lower Amount only after reading that far.
 	Cursor Cursor
 }

@@ -37,12 +37,16 @@ func OutlookFrom(m *pb.Outlook) grant.Outlook {
 
 // GrantTo builds the message for g.
 func GrantTo(g grant.Grant) *pb.Grant {
-	return &pb.Grant{
+	m := &pb.Grant{
 		Node: g.Node, Pool: g.Pool, Arch: pb.Arch(g.Arch), Level: uint32(g.Level), HeedsV03: true, Version: VersionToken(g.Version),
 		Target: ResourcesTo(g.Target), Amount: ResourcesTo(g.Amount), Allocated: ResourcesTo(g.Allocated),
 		HoldMs: uint32(g.Lease.Hold.Milliseconds()), ExpiryMs: uint32(g.Lease.Expiry.Milliseconds()),
 		Outlook: OutlookTo(g.Outlook), Cursor: CursorToken(g.Cursor), TakesPods: g.TakesPods, OnlyPods: g.OnlyPods, Labels: string(g.Labels),
 	}
+	if g.Guests != (grant.Resources{}) {
+		m.Guests = ResourcesTo(g.Guests)
+	}
+	return m
 }
 
 // GrantFrom reads m.
@@ -51,7 +55,7 @@ func GrantFrom(m *pb.Grant) (grant.Grant, error) {
 	cursor, badCursor := ParseCursor("cursor", m.GetCursor())
 	return grant.Grant{
 		Node: m.GetNode(), Pool: m.GetPool(), Arch: archFrom(m.GetArch()), Level: LevelFrom(m.GetLevel()), Version: version,
-		Target: ResourcesFrom(m.GetTarget()), Amount: ResourcesFrom(m.GetAmount()), Allocated: ResourcesFrom(m.GetAllocated()),
+		Target: ResourcesFrom(m.GetTarget()), Amount: ResourcesFrom(m.GetAmount()), Allocated: ResourcesFrom(m.GetAllocated()), Guests: ResourcesFrom(m.GetGuests()),
 		Lease: grant.Lease{
 			Hold: time.Duration(m.GetHoldMs()) * time.Millisecond, Expiry: time.Duration(m.GetExpiryMs()) * time.Millisecond,
 		},

@@ -34,7 +34,7 @@ func (n *Node) Free() grant.Resources {
 	if n.restUntil != 0 {
 		return grant.Resources{}
 	}
-	return n.Grant.Target.Beyond(n.Grant.Allocated)
+	return n.Grant.Target.Beyond(n.Grant.Allocated.Add(n.Grant.Guests))
 }
 
 type view struct {

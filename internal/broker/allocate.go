@@ -35,7 +35,7 @@ func (c *Core) screen(now mono.Time, j *job, spec *container.Spec) {
 	switch l := c.byNode[j.node]; {
 	case l == nil || l.pool != j.call.pool:
 		j.refusal = container.NoLink
-	case l.tenant(j.id) != nil:
+	case l.tenant(j.id) != nil, l.departed.has(j.id):
 	case l.hello.Level < spec.Level():
 		j.refusal = container.GrantClosed // Until its agent is upgraded. NotAllowed would say that the spec is at fault.
 	case j.version != l.terms.Version:
@@ -91,6 +91,9 @@ func (c *Core) release(j *job) {
 
 func (c *Core) allocated(j *job, r *ledger.Found) {
 	j.committed = true
+	if r.Verdict == ledger.Absent && c.byNode[j.node] != nil {
+		c.byNode[j.node].departed.forget(j.id)
+	}
 	if r.Verdict == ledger.Done && r.State == container.Intent && j.holdsRoom() && r.Epoch == j.link.epoch() {
 		c.start(j, r.Stopping)
 	} else {
@@ -140,6 +143,7 @@ func (c *Core) awaitNode(j *job, r *ledger.Found) {
 
 // refusal carries the node's grant only to its own pool's scheduler. No other may use it, or will hear it change.
 func (c *Core) refusal(p *pool, why container.Refusal, node string) api.Answer {
+	why, _ = why.Split()
 	a := api.Answer{Outcome: api.Refused, Refusal: why, Node: node}
 	if g, ok := c.Grant(node); ok && g.Pool == p.name {
 		a.Grant = &g

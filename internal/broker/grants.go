@@ -157,7 +157,7 @@ func (l *Link) open(now mono.Time) bool {
 func (c *Core) grantOf(l *Link) grant.Grant {
 	g := grant.Grant{
 		Node: l.hello.Node, Pool: l.pool.name, Arch: grant.ArchOf(l.hello.Labels), Level: l.hello.Level, Labels: l.labels, Version: l.terms.Version,
-		Target: l.terms.Target, Amount: l.amount, Allocated: l.allocated,
+		Target: l.terms.Target, Amount: l.amount, Allocated: l.allocated, Guests: l.guestsRoom(),
 		Lease: l.pool.rules.Lease, Outlook: l.shown,
 		Cursor: grant.Cursor{Cluster: c.cluster, Seq: l.endsAt},
 	}

@@ -45,6 +45,14 @@ func (c *Core) noteGuests(l *Link, guests []ledger.Guest) {
 	}
 }
 
+// guestsRoom returns what they request.
+func (l *Link) guestsRoom() (sum grant.Resources) {
+	for id := range l.guests {
+		sum = sum.Add(l.tenant(id).request)
+	}
+	return sum
+}
+
 // renewable reports whether the link's pool, or that of one of its guests, allows a renewal.
 func (l *Link) renewable(now mono.Time) bool {
 	if now < l.pool.renewUntil {

@@ -123,6 +123,15 @@ func TestAMovedNodeNamesThePoolsOfItsGuests(t *testing.T) {
 	equal(t, "its guests", fmt.Sprint(n.host.GuestsOn("n")), "map[guest:default]")
 }
 
+func TestAMovedNodesGrantSaysWhatItsGuestsHold(t *testing.T) {
+	w, n := moved(t)
+	n.runsForOther("native")
+	equal(t, "its guests' room", n.grant().Guests, cores(1))
+	n.exits("guest")
+	w.run(time.Second)
+	equal(t, "that after the end", n.grant().Guests, cores(0))
+}
+
 func TestABrokerThatRestartedKnowsTheLeaseOfAPoolThatHasLeftThePolicy(t *testing.T) {
 	w, n := moved(t)
 	n.runsForOther("other's")

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"sublet.example/sublet/api"
 	"sublet.example/sublet/internal/base/knownbug"
 )
 
@@ -23,20 +22,4 @@ func TestAPreviewOfThePolicyInForceShowsNoChangeInAPoolWithNoScheduler(t *testin
 		broken = fmt.Errorf("it goes from %v cores to %v", impact.Before.CPU, impact.After.CPU)
 	}
 	knownbug.Shows(t, "preview-assumes-a-scheduler", "from 0 cores to 16$", broken)
-}
-
-func TestARepeatedRequestOfAnEndedContainerTakesNoRoomFromTheNext(t *testing.T) {
-	w := newWorld(t, 1)
-	n := w.connect(0, hello("n"))
-	n.offers(cores(1))
-	w.run(time.Second)
-	n.runs("ended")
-	n.exits("ended")
-	w.run(time.Second)
-	w.ask(n.host, n.request("ended"))
-	var broken error
-	if refill := w.allocate(n.host, n.request("refill")); refill.Outcome == api.Refused {
-		broken = fmt.Errorf("the empty node's refill was refused: %v", refill.Refusal)
-	}
-	knownbug.Shows(t, "repeat-holds-room", "refused: no.room", broken)
 }

@@ -94,6 +94,9 @@ func (l *Link) remove(t *tenant) {
 		l.vacate(t, refusing)
 	}
 	l.leaving, l.endsAt = l.leaving.Sub(t.request), l.pool.status.Head
+	if _, guest := l.guests[t.id]; guest && l.phase == serving {
+		l.pool.mark(l, urgent)
+	}
 	delete(l.guests, t.id)
 	at, last := l.find(t.id), len(l.tenants)-1
 	l.tenants[at], l.tags[at] = l.tenants[last], l.tags[last]
@@ -161,6 +164,7 @@ func (c *Core) changed(ch *change, v ledger.Verdict) {
 	t := l.tenant(ch.ID)
 	waiting := *t
 	l.remove(t)
+	l.departed.add(ch.ID, cap(l.tenants)) // A scheduler has no more unanswered than fit the node.
 	if ch.State == container.Refused {
 		waiting.answer(c.refusal(l.pool, ch.Refusal, l.hello.Node))
 		return

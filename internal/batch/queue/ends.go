@@ -54,6 +54,7 @@ func (c *Core) countEnd(now mono.Time, t *task, e ending) {
 		if present {
 			c.refused(now, t, r.Refusal)
 		}
+		t.noteDisallowed(r.Disallowed)
 		return
 	}
 	c.excuse(t)

@@ -114,7 +114,7 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, tooOld
 	case large == 0 && refusing > 0:
 		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, fmt.Sprintf(
-			"the nodes that lend enough for it (%d) do not allow its image or user. It fails once no other has lent enough for %.0f minutes", refusing, retry.OtherNodesPatience.Minutes())
+			"the nodes that lend enough for it (%d) do not allow its %v. It fails once no other has lent enough for %.0f minutes", refusing, t.disallowed(), retry.OtherNodesPatience.Minutes())
 	case large == 0 && selector != "":
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, fmt.Sprintf("no node with the labels %v lends the %v that it requests", selector, request)
 	case lent.CPU == 0 || lent.Memory == 0:

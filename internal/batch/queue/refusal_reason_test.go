@@ -7,22 +7,21 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 )
 
 func TestATaskThatEveryNodeRefusesSaysForWhat(t *testing.T) {
-	w := newWorld(t, 1)
-	w.refuse = container.NotAllowed // A node has this one answer for all three.
-	w.settle()
-	spec := *queuetest.JobSpec()(0)
-	spec.Image, spec.User = "registry.example/job:1", "app"
-	id := w.submit(&spec)
-	w.settleFor(lastCall + time.Minute)
-	w.want(id, Failed, 0)
-	var broken error
-	if why := w.task(id).End.Detail; len(regexp.MustCompile("image|user|mount").FindAllString(why, -1)) != 1 {
-		broken = fmt.Errorf("it says %q", why)
+	for part, want := range map[container.Disallowed]string{container.ItsImage: "[image]", container.ItsUser: "[user]", container.ItsMount: "[mount]"} {
+		w := newWorld(t, 1)
+		w.refuse, w.disallowed = container.NotAllowed, part
+		w.settle()
+		spec := *queuetest.JobSpec()(0)
+		spec.Image, spec.User = "registry.example/job:1", "app"
+		id := w.submit(&spec)
+		w.settleFor(lastCall + time.Minute)
+		w.want(id, Failed, 0)
+		if why := w.task(id).End.Detail; fmt.Sprint(regexp.MustCompile("image|user|mount").FindAllString(why, -1)) != want {
+			t.Errorf("for %s it says %q", want, why)
+		}
 	}
-	knownbug.Shows(t, "refusal-names-no-cause", "this image, user or mount", broken)
 }

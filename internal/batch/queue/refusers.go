@@ -22,10 +22,11 @@ const lastCall = 4 * time.Second
 // and no turn from others.
 type refusers struct {
 	placement.Refusers
-	hopefulAt mono.Time // The latest of the first refusal, the end of a container, and a time when another node lent enough, or none of these.
-	until     mono.Time // When to weigh them again.
-	hopeless  bool      // As last weighed.
-	failedTo  uint32    // How many of the tasks failSome has been through.
+	hopefulAt mono.Time            // The latest of the first refusal, the end of a container, and a time when another node lent enough, or none of these.
+	until     mono.Time            // When to weigh them again.
+	hopeless  bool                 // As last weighed.
+	part      container.Disallowed // By the last node that said.
+	failedTo  uint32               // How many of the tasks failSome has been through.
 }
 
 // refusedBy returns nil if no node has refused a task.
@@ -51,6 +52,20 @@ func (c *Core) disallow(now mono.Time, t *task, by *session.Node) {
 	r.Add(by.Index, by.Grant.Version.Epoch)
 	c.link.Wake(now, by)
 	c.weigh(now, t)
+}
+
+// noteDisallowed takes the record of a refusal, after its answer. Only the record says what was refused.
+func (t *task) noteDisallowed(part container.Disallowed) {
+	if r := t.refusedBy(); r != nil && part != 0 {
+		r.part = part
+	}
+}
+
+func (t *task) disallowed() container.Disallowed {
+	if r := t.refusedBy(); r != nil {
+		return r.part
+	}
+	return 0
 }
 
 // renewHope is for the end of a container. A task that has lost its own gets a whole wait for the next.
@@ -116,7 +131,7 @@ func (c *Core) failSome(now mono.Time, of *task) int {
 	for i := range slice {
 		if t := c.tasks.get(first + TaskID(r.failedTo+i)); t != nil && (t.phase == ready || t.phase == capped) {
 			t.try()
-			t.End = container.End{Reason: container.FailedToStart, Detail: "the nodes do not allow this image, user or mount; their agents' logs say which"}
+			t.End = container.End{Reason: container.FailedToStart, Detail: "the nodes do not allow its " + r.part.Error() + "; their agents' logs say more"}
 			c.finish(now, t, Failed)
 		}
 	}

@@ -33,18 +33,19 @@ type world struct {
 	specs  map[TaskID]*container.Spec
 	onSave func(Changes) // Optional.
 
-	cluster   grant.ClusterID
-	sessions  uint64
-	target    grant.Resources
-	total     grant.Total
-	refuse    container.Refusal
-	records   map[container.ID]*container.Record
-	order     []container.ID // Of records.
-	ends      []container.Record
-	confirmed uint64
-	poolMark  uint64
-	keepsEnds bool            // Also those that were confirmed, as a ledger does for a while.
-	lastSpec  *container.Spec // Of the newest request.
+	cluster    grant.ClusterID
+	sessions   uint64
+	target     grant.Resources
+	total      grant.Total
+	disallowed container.Disallowed // Goes with refuse.
+	refuse     container.Refusal
+	records    map[container.ID]*container.Record
+	order      []container.ID // Of records.
+	ends       []container.Record
+	confirmed  uint64
+	poolMark   uint64
+	keepsEnds  bool            // Also those that were confirmed, as a ledger does for a while.
+	lastSpec   *container.Spec // Of the newest request.
 
 	inbound       []func()
 	answers       []api.Answer
@@ -227,7 +228,7 @@ func (w *world) allocate(number uint64, request api.Request) {
 	if r == nil {
 		r = &container.Record{ID: request.ID, Node: request.Node, Request: request.Spec.Request, State: container.Running}
 		if r.Node == "n" {
-			r.Refusal = w.refuse
+			r.Refusal, r.Disallowed = w.refuse, w.disallowed
 		}
 		if number != w.sessions {
 			r.Refusal = container.StaleSession

@@ -96,7 +96,8 @@ func (c *Core) admit(now mono.Time, s *link.Start, stops []container.ID) contain
 		return container.Overloaded
 	}
 	if err := c.host.Start(s.ID, s.Spec); errors.Is(err, host.ErrNotAllowed) {
-		return container.NotAllowed
+		part, _ := errors.AsType[container.Disallowed](err)
+		return container.NotAllowed.For(part)
 	} else if errors.Is(err, host.ErrOverloaded) {
 		return container.Overloaded
 	} else if err != nil {

@@ -93,14 +93,14 @@ func (s *Store) Allow(name string) error {
 	}
 	ref, err := reference.ParseDockerRef(name)
 	if err != nil { // It may hold a password.
-		return errors.New("an image whose name is not valid")
+		return fmt.Errorf("an %w whose name is not valid", container.ItsImage)
 	}
 	for _, pattern := range s.allowed {
 		if ok, _ := path.Match(pattern, ref.String()); ok || strings.HasSuffix(pattern, "/") && strings.HasPrefix(ref.String(), pattern) {
 			return nil
 		}
 	}
-	return fmt.Errorf("the image %q", name)
+	return fmt.Errorf("the %w %q", container.ItsImage, name)
 }
 
 func (s *Store) connect() (*client.Client, error) {

@@ -4,7 +4,6 @@ package sandbox
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -131,9 +130,9 @@ func findUser(text string, users ...User) (User, bool) {
 func (a *Access) admit(spec *container.Spec) (User, error) {
 	switch {
 	case spec.Image == "" && !a.BareCommands:
-		return User{}, errors.New("a command with no image")
+		return User{}, fmt.Errorf("a %w", container.ItsBareCommand)
 	case spec.Image != "" && a.Images == nil:
-		return User{}, errors.New("an image, with no containerd set")
+		return User{}, fmt.Errorf("an %w, with no containerd set", container.ItsImage)
 	case spec.Image != "":
 		if err := a.Images.Allow(spec.Image); err != nil {
 			return User{}, err
@@ -147,7 +146,7 @@ func (a *Access) admit(spec *container.Spec) (User, error) {
 	}
 	switch {
 	case spec.Image == "":
-		return User{}, fmt.Errorf("the user %q", spec.User)
+		return User{}, fmt.Errorf("the %w %q", container.ItsUser, spec.User)
 	case a.UserNamespaces:
 		return a.Default, nil
 	}
@@ -163,7 +162,7 @@ func (a *Access) admitNumber(spec *container.Spec) (User, error) {
 	uid, badUID := strconv.ParseUint(name, 10, 31)
 	gid, badGID := strconv.ParseUint(group, 10, 31)
 	if len(a.Users)+len(spec.Mounts) > 0 || badUID != nil || badGID != nil || uid == 0 || isOwnID(int(uid)) {
-		return User{}, fmt.Errorf("the user %q, since this kernel can't run an image in a user namespace", spec.User)
+		return User{}, fmt.Errorf("the %w %q, since this kernel can't run an image in a user namespace", container.ItsUser, spec.User)
 	}
 	return User{name, int(uid), int(gid)}, nil
 }

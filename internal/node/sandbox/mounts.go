@@ -24,7 +24,7 @@ import (
 func (v *View) Allow(mounts []container.Mount) error {
 	for _, m := range mounts {
 		if !beneath(filepath.Clean(m.Source), slices.Concat(v.Shared, v.Visible)) {
-			return fmt.Errorf("a mount of %q, which is in no shared or visible folder", m.Source)
+			return fmt.Errorf("a %w of %q, which is in no shared or visible folder", container.ItsMount, m.Source)
 		}
 	}
 	return nil

@@ -85,7 +85,11 @@ func Container(r container.Record) Story {
 	case r.State == container.Refused:
 		what = "was refused, so it has not run and never will"
 		add("Refusal", r.Refusal.String())
-		add("Because", refusals[r.Refusal])
+		because := refusals[r.Refusal]
+		if r.Disallowed != 0 {
+			because = "the node does not allow its " + r.Disallowed.Error()
+		}
+		add("Because", because)
 	case r.State == container.Ended:
 		end := endings[r.End.Reason]
 		if r.End.Cause.SlowToFree() {

@@ -406,6 +406,71 @@ func (Refusal) EnumDescriptor() ([]byte, []int) {
 	return file_sublet_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
+// The part of a spec that a node does not allow.
+type Disallowed int32
+
+const (
+	// The node did not say, as none of 0.4.0 does.
+	Disallowed_DISALLOWED_UNSPECIFIED Disallowed = 0
+	Disallowed_DISALLOWED_IMAGE       Disallowed = 1
+	Disallowed_DISALLOWED_USER        Disallowed = 2
+	Disallowed_DISALLOWED_MOUNT       Disallowed = 3
+	// The node's own network.
+	Disallowed_DISALLOWED_NETWORK Disallowed = 4
+	Disallowed_DISALLOWED_PORT    Disallowed = 5
+	// A command with no image.
+	Disallowed_DISALLOWED_BARE_COMMAND Disallowed = 6
+)
+
+// Enum value maps for Disallowed.
+var (
+	Disallowed_name = map[int32]string{
+		0: "DISALLOWED_UNSPECIFIED",
+		1: "DISALLOWED_IMAGE",
+		2: "DISALLOWED_USER",
+		3: "DISALLOWED_MOUNT",
+		4: "DISALLOWED_NETWORK",
+		5: "DISALLOWED_PORT",
+		6: "DISALLOWED_BARE_COMMAND",
+	}
+	Disallowed_value = map[string]int32{
+		"DISALLOWED_UNSPECIFIED":  0,
+		"DISALLOWED_IMAGE":        1,
+		"DISALLOWED_USER":         2,
+		"DISALLOWED_MOUNT":        3,
+		"DISALLOWED_NETWORK":      4,
+		"DISALLOWED_PORT":         5,
+		"DISALLOWED_BARE_COMMAND": 6,
+	}
+)
+
+func (x Disallowed) Enum() *Disallowed {
+	p := new(Disallowed)
+	*p = x
+	return p
+}
+
+func (x Disallowed) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Disallowed) Descriptor() protoreflect.EnumDescriptor {
+	return file_sublet_v1_types_proto_enumTypes[5].Descriptor()
+}
+
+func (Disallowed) Type() protoreflect.EnumType {
+	return &file_sublet_v1_types_proto_enumTypes[5]
+}
+
+func (x Disallowed) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Disallowed.Descriptor instead.
+func (Disallowed) EnumDescriptor() ([]byte, []int) {
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{5}
+}
+
 // An amount of CPU and of memory.
 type Resources struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -491,7 +556,10 @@ type Grant struct {
 	// The node admits no other spec.
 	OnlyPods bool `protobuf:"varint,31,opt,name=only_pods,json=onlyPods,proto3" json:"only_pods,omitempty"`
 	// The node's labels as a URL's query, with sorted keys: "disk=ssd&rack=7". A broker of 0.3.0 gives none.
-	Labels        string `protobuf:"bytes,40,opt,name=labels,proto3" json:"labels,omitempty"`
+	Labels string `protobuf:"bytes,40,opt,name=labels,proto3" json:"labels,omitempty"`
+	// The part of allocated that is not of this pool, as after a node changes pool. Those containers' ends are not in this pool's
+	// stream, so a scheduler that counts its own adds this. The grant is sent again when it falls.
+	Guests        *Resources `protobuf:"bytes,41,opt,name=guests,proto3" json:"guests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +704,13 @@ func (x *Grant) GetLabels() string {
 		return x.Labels
 	}
 	return ""
+}
+
+func (x *Grant) GetGuests() *Resources {
+	if x != nil {
+		return x.Guests
+	}
+	return nil
 }
 
 // How much of a node's offer should stay lendable throughout three spans from now. It promises nothing.
@@ -1419,6 +1494,8 @@ type Container struct {
 	End *End `protobuf:"bytes,7,opt,name=end,proto3" json:"end,omitempty"`
 	// Set in STATE_REFUSED.
 	Refusal Refusal `protobuf:"varint,8,opt,name=refusal,proto3,enum=sublet.v1.Refusal" json:"refusal,omitempty"`
+	// May be set with REFUSAL_NOT_ALLOWED.
+	Disallowed Disallowed `protobuf:"varint,21,opt,name=disallowed,proto3,enum=sublet.v1.Disallowed" json:"disallowed,omitempty"`
 	// When the ledger recorded the end or the refusal, by its leader's clock. Unset for one that 0.1.0 recorded.
 	EndedAt       *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1509,6 +1586,13 @@ func (x *Container) GetRefusal() Refusal {
 		return x.Refusal
 	}
 	return Refusal_REFUSAL_UNSPECIFIED
+}
+
+func (x *Container) GetDisallowed() Disallowed {
+	if x != nil {
+		return x.Disallowed
+	}
+	return Disallowed_DISALLOWED_UNSPECIFIED
 }
 
 func (x *Container) GetEndedAt() *timestamppb.Timestamp {
@@ -1893,7 +1977,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\tResources\x12\x1d\n" +
 	"\n" +
 	"cpu_millis\x18\x01 \x01(\x03R\tcpuMillis\x12!\n" +
-	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\"\x81\x04\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\"\xaf\x04\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x18\n" +
@@ -1912,7 +1996,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"takes_pods\x18\x1e \x01(\bR\ttakesPods\x12\x1b\n" +
 	"\tonly_pods\x18\x1f \x01(\bR\bonlyPods\x12\x16\n" +
-	"\x06labels\x18( \x01(\tR\x06labels\"\xc0\x02\n" +
+	"\x06labels\x18( \x01(\tR\x06labels\x12,\n" +
+	"\x06guests\x18) \x01(\v2\x14.sublet.v1.ResourcesR\x06guests\"\xc0\x02\n" +
 	"\aOutlook\x12,\n" +
 	"\x06minute\x18\x01 \x01(\v2\x14.sublet.v1.ResourcesR\x06minute\x125\n" +
 	"\vten_minutes\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\n" +
@@ -1992,7 +2077,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\tread_only\x18\x03 \x01(\bR\breadOnly\"7\n" +
 	"\x05Login\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
-	"\bpassword\x18\x02 \x01(\tR\bpassword\"\xbe\x02\n" +
+	"\bpassword\x18\x02 \x01(\tR\bpassword\"\xf5\x02\n" +
 	"\tContainer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x12\n" +
@@ -2002,6 +2087,9 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\bstopping\x18\x06 \x01(\bR\bstopping\x12 \n" +
 	"\x03end\x18\a \x01(\v2\x0e.sublet.v1.EndR\x03end\x12,\n" +
 	"\arefusal\x18\b \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\x125\n" +
+	"\n" +
+	"disallowed\x18\x15 \x01(\x0e2\x15.sublet.v1.DisallowedR\n" +
+	"disallowed\x125\n" +
 	"\bended_at\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\xfc\x02\n" +
 	"\x03End\x12)\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\x12\x1b\n" +
@@ -2092,7 +2180,16 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x11REFUSAL_WITHDRAWN\x10\x06\x12\x17\n" +
 	"\x13REFUSAL_NOT_ALLOWED\x10\a\x12\x16\n" +
 	"\x12REFUSAL_OVERLOADED\x10\b\x12\x15\n" +
-	"\x11REFUSAL_POOL_FULL\x10\tB0Z.sublet.example/sublet/proto/sublet/v1;subletv1b\x06proto3"
+	"\x11REFUSAL_POOL_FULL\x10\t*\xb3\x01\n" +
+	"\n" +
+	"Disallowed\x12\x1a\n" +
+	"\x16DISALLOWED_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10DISALLOWED_IMAGE\x10\x01\x12\x13\n" +
+	"\x0fDISALLOWED_USER\x10\x02\x12\x14\n" +
+	"\x10DISALLOWED_MOUNT\x10\x03\x12\x16\n" +
+	"\x12DISALLOWED_NETWORK\x10\x04\x12\x13\n" +
+	"\x0fDISALLOWED_PORT\x10\x05\x12\x1b\n" +
+	"\x17DISALLOWED_BARE_COMMAND\x10\x06B0Z.sublet.example/sublet/proto/sublet/v1;subletv1b\x06proto3"
 
 var (
 	file_sublet_v1_types_proto_rawDescOnce sync.Once
@@ -2106,7 +2203,7 @@ func file_sublet_v1_types_proto_rawDescGZIP() []byte {
 	return file_sublet_v1_types_proto_rawDescData
 }
 
-var file_sublet_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_sublet_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_sublet_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_sublet_v1_types_proto_goTypes = []any{
 	(Arch)(0),                     // 0: sublet.v1.Arch
@@ -2114,62 +2211,65 @@ var file_sublet_v1_types_proto_goTypes = []any{
 	(Cause)(0),                    // 2: sublet.v1.Cause
 	(Reason)(0),                   // 3: sublet.v1.Reason
 	(Refusal)(0),                  // 4: sublet.v1.Refusal
-	(*Resources)(nil),             // 5: sublet.v1.Resources
-	(*Grant)(nil),                 // 6: sublet.v1.Grant
-	(*Outlook)(nil),               // 7: sublet.v1.Outlook
-	(*Team)(nil),                  // 8: sublet.v1.Team
-	(*Spec)(nil),                  // 9: sublet.v1.Spec
-	(*File)(nil),                  // 10: sublet.v1.File
-	(*SecretRef)(nil),             // 11: sublet.v1.SecretRef
-	(*Mount)(nil),                 // 12: sublet.v1.Mount
-	(*Login)(nil),                 // 13: sublet.v1.Login
-	(*Container)(nil),             // 14: sublet.v1.Container
-	(*End)(nil),                   // 15: sublet.v1.End
-	(*ContainerUsage)(nil),        // 16: sublet.v1.ContainerUsage
-	(*LiveUsage)(nil),             // 17: sublet.v1.LiveUsage
-	(*Broker)(nil),                // 18: sublet.v1.Broker
-	nil,                           // 19: sublet.v1.Spec.EnvEntry
-	nil,                           // 20: sublet.v1.Spec.LabelsEntry
-	nil,                           // 21: sublet.v1.Spec.NodeSelectorEntry
-	nil,                           // 22: sublet.v1.LiveUsage.AddressesEntry
-	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(Disallowed)(0),               // 5: sublet.v1.Disallowed
+	(*Resources)(nil),             // 6: sublet.v1.Resources
+	(*Grant)(nil),                 // 7: sublet.v1.Grant
+	(*Outlook)(nil),               // 8: sublet.v1.Outlook
+	(*Team)(nil),                  // 9: sublet.v1.Team
+	(*Spec)(nil),                  // 10: sublet.v1.Spec
+	(*File)(nil),                  // 11: sublet.v1.File
+	(*SecretRef)(nil),             // 12: sublet.v1.SecretRef
+	(*Mount)(nil),                 // 13: sublet.v1.Mount
+	(*Login)(nil),                 // 14: sublet.v1.Login
+	(*Container)(nil),             // 15: sublet.v1.Container
+	(*End)(nil),                   // 16: sublet.v1.End
+	(*ContainerUsage)(nil),        // 17: sublet.v1.ContainerUsage
+	(*LiveUsage)(nil),             // 18: sublet.v1.LiveUsage
+	(*Broker)(nil),                // 19: sublet.v1.Broker
+	nil,                           // 20: sublet.v1.Spec.EnvEntry
+	nil,                           // 21: sublet.v1.Spec.LabelsEntry
+	nil,                           // 22: sublet.v1.Spec.NodeSelectorEntry
+	nil,                           // 23: sublet.v1.LiveUsage.AddressesEntry
+	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
 }
 var file_sublet_v1_types_proto_depIdxs = []int32{
-	5,  // 0: sublet.v1.Grant.target:type_name -> sublet.v1.Resources
-	5,  // 1: sublet.v1.Grant.amount:type_name -> sublet.v1.Resources
-	5,  // 2: sublet.v1.Grant.allocated:type_name -> sublet.v1.Resources
-	7,  // 3: sublet.v1.Grant.outlook:type_name -> sublet.v1.Outlook
+	6,  // 0: sublet.v1.Grant.target:type_name -> sublet.v1.Resources
+	6,  // 1: sublet.v1.Grant.amount:type_name -> sublet.v1.Resources
+	6,  // 2: sublet.v1.Grant.allocated:type_name -> sublet.v1.Resources
+	8,  // 3: sublet.v1.Grant.outlook:type_name -> sublet.v1.Outlook
 	0,  // 4: sublet.v1.Grant.arch:type_name -> sublet.v1.Arch
-	5,  // 5: sublet.v1.Outlook.minute:type_name -> sublet.v1.Resources
-	5,  // 6: sublet.v1.Outlook.ten_minutes:type_name -> sublet.v1.Resources
-	5,  // 7: sublet.v1.Outlook.hour:type_name -> sublet.v1.Resources
-	5,  // 8: sublet.v1.Team.quota:type_name -> sublet.v1.Resources
-	19, // 9: sublet.v1.Spec.env:type_name -> sublet.v1.Spec.EnvEntry
-	12, // 10: sublet.v1.Spec.mounts:type_name -> sublet.v1.Mount
-	10, // 11: sublet.v1.Spec.files:type_name -> sublet.v1.File
-	11, // 12: sublet.v1.Spec.secrets:type_name -> sublet.v1.SecretRef
-	13, // 13: sublet.v1.Spec.login:type_name -> sublet.v1.Login
-	5,  // 14: sublet.v1.Spec.request:type_name -> sublet.v1.Resources
-	23, // 15: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
-	23, // 16: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
-	20, // 17: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
-	23, // 18: sublet.v1.Spec.patience:type_name -> google.protobuf.Duration
-	21, // 19: sublet.v1.Spec.node_selector:type_name -> sublet.v1.Spec.NodeSelectorEntry
-	5,  // 20: sublet.v1.Container.request:type_name -> sublet.v1.Resources
-	1,  // 21: sublet.v1.Container.state:type_name -> sublet.v1.State
-	15, // 22: sublet.v1.Container.end:type_name -> sublet.v1.End
-	4,  // 23: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
-	24, // 24: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
-	3,  // 25: sublet.v1.End.reason:type_name -> sublet.v1.Reason
-	16, // 26: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
-	2,  // 27: sublet.v1.End.cause:type_name -> sublet.v1.Cause
-	22, // 28: sublet.v1.LiveUsage.addresses:type_name -> sublet.v1.LiveUsage.AddressesEntry
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 5: sublet.v1.Grant.guests:type_name -> sublet.v1.Resources
+	6,  // 6: sublet.v1.Outlook.minute:type_name -> sublet.v1.Resources
+	6,  // 7: sublet.v1.Outlook.ten_minutes:type_name -> sublet.v1.Resources
+	6,  // 8: sublet.v1.Outlook.hour:type_name -> sublet.v1.Resources
+	6,  // 9: sublet.v1.Team.quota:type_name -> sublet.v1.Resources
+	20, // 10: sublet.v1.Spec.env:type_name -> sublet.v1.Spec.EnvEntry
+	13, // 11: sublet.v1.Spec.mounts:type_name -> sublet.v1.Mount
+	11, // 12: sublet.v1.Spec.files:type_name -> sublet.v1.File
+	12, // 13: sublet.v1.Spec.secrets:type_name -> sublet.v1.SecretRef
+	14, // 14: sublet.v1.Spec.login:type_name -> sublet.v1.Login
+	6,  // 15: sublet.v1.Spec.request:type_name -> sublet.v1.Resources
+	24, // 16: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
+	24, // 17: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
+	21, // 18: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
+	24, // 19: sublet.v1.Spec.patience:type_name -> google.protobuf.Duration
+	22, // 20: sublet.v1.Spec.node_selector:type_name -> sublet.v1.Spec.NodeSelectorEntry
+	6,  // 21: sublet.v1.Container.request:type_name -> sublet.v1.Resources
+	1,  // 22: sublet.v1.Container.state:type_name -> sublet.v1.State
+	16, // 23: sublet.v1.Container.end:type_name -> sublet.v1.End
+	4,  // 24: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
+	5,  // 25: sublet.v1.Container.disallowed:type_name -> sublet.v1.Disallowed
+	25, // 26: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
+	3,  // 27: sublet.v1.End.reason:type_name -> sublet.v1.Reason
+	17, // 28: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
+	2,  // 29: sublet.v1.End.cause:type_name -> sublet.v1.Cause
+	23, // 30: sublet.v1.LiveUsage.addresses:type_name -> sublet.v1.LiveUsage.AddressesEntry
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_types_proto_init() }
@@ -2183,7 +2283,7 @@ func file_sublet_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_types_proto_rawDesc), len(file_sublet_v1_types_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,

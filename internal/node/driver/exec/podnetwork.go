@@ -3,7 +3,7 @@
 package exec
 
 import (
-	"errors"
+	"fmt"
 	"maps"
 	"os"
 
@@ -14,10 +14,10 @@ import (
 // offersNetwork says why a spec can't have the network that it asks for. Only the node's operator can open the node's own to batch.
 func (d *Driver) offersNetwork(spec *container.Spec) error {
 	if spec.Labels[container.NetworkLabel] == container.NetworkHost && d.cfg.Network != nil {
-		return errors.New("the node's own network")
+		return fmt.Errorf("the node's own %w", container.ItsNetwork)
 	}
 	if len(spec.Ports) > 0 && d.cfg.Ports == nil {
-		return errors.New("a port")
+		return fmt.Errorf("a %w", container.ItsPort)
 	}
 	return nil
 }

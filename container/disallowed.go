@@ -1,0 +1,32 @@
+package container
+
+// Disallowed is the part of a spec for which a node refused it as [NotAllowed]. Zero means that the node did not say.
+// It is an error, so that a node's checks can wrap it.
+type Disallowed uint8 //nolint:errname // It is first of all a value of the API.
+
+// The parts. Their numbers are stored and sent.
+const (
+	ItsImage Disallowed = iota + 1
+	ItsUser
+	ItsMount
+	ItsNetwork
+	ItsPort
+	ItsBareCommand
+)
+
+var disallowedNames = [...]string{"image, user or mount", "image", "user", "mount", "network", "port", "command with no image"}
+
+func (d Disallowed) Error() string { return name(disallowedNames[:], uint8(d)) }
+
+const partShift = 4
+
+// For returns a refusal as an agent sends it and the ledger stores it, with a part in its high bits. The API gives the two apart.
+func (r Refusal) For(part Disallowed) Refusal { return r | Refusal(part)<<partShift }
+
+// Split undoes [Refusal.For].
+func (r Refusal) Split() (Refusal, Disallowed) {
+	if r%(1<<partShift) != NotAllowed {
+		return r, 0
+	}
+	return NotAllowed, Disallowed(r >> partShift)
+}

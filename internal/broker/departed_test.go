@@ -1,0 +1,31 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/api"
+)
+
+func TestARepeatedRequestOfAnEndedContainerTakesNoRoomFromTheNext(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.connect(0, hello("n"))
+	n.offers(cores(1))
+	w.run(time.Second)
+	n.runs("ended")
+	n.exits("ended")
+	w.run(time.Second)
+	w.ask(n.host, n.request("ended"))
+	if refill := w.allocate(n.host, n.request("refill")); refill.Outcome == api.Refused {
+		t.Errorf("the empty node's refill was refused: %v", refill.Refusal)
+	}
+}
+
+func TestANewIDThatIsTakenForARepeatStartsAtItsSecondTry(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.connect(0, hello("n"))
+	w.run(time.Second)
+	n.host.byNode["n"].departed.add("new", 1)
+	equal(t, "the first answer", w.allocate(n.host, n.request("new")).Outcome, api.Unknown)
+	n.runs("new")
+}

@@ -1,0 +1,26 @@
+//go:build linux
+
+package daemon
+
+import (
+	"testing"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+)
+
+func TestAnAgentSaysWhichPartOfASpecItRefuses(t *testing.T) {
+	c := newClusterOn(t, linuxtest.NewNodeOf(t, 2, 3*grant.GiB))
+	c.launch()
+	for want, spec := range map[container.Disallowed]container.Spec{
+		container.ItsImage: {Image: "registry.example/job:1"},
+		container.ItsUser:  {User: "root"},
+		container.ItsMount: {Mounts: []container.Mount{{Source: "/srv/typo", Target: "/tmp/in"}}},
+	} {
+		spec.Command, spec.Request = []string{"true"}, grant.Resources{CPU: grant.Core / 10, Memory: 64 * grant.MiB}
+		linuxtest.Patiently(t, "a refusal of its "+want.Error(), func() bool {
+			return c.offer(container.ID(want.Error()), &spec) == container.NotAllowed.For(want)
+		})
+	}
+}

@@ -5,6 +5,8 @@ package container
 type Disallowed uint8 //nolint:errname // It is first of all a value of the API.
 
 // The parts. Their numbers are stored and sent.
+//
+//nolint:errname // As their type.
 const (
 	ItsImage Disallowed = iota + 1
 	ItsUser

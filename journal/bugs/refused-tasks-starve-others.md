@@ -18,6 +18,9 @@ Dropping the rest from the session was passed over: the adapter and other schedu
 
 **Thousands of them.** Each refused task has a lane of its own, and a placement on a node passes every lane that shuns it: 6 ms with 20,000, in a model of the pool. So at first the rest stayed past 2,048,
 and nodes were idle again. Now only 256 such lanes of a team have a place in its line. The others wait on a bench, by priority and age, and the rest always ends.
-Sharing a lane among tasks with the same refusers was passed over: in a large pool each task meets them in another order. The cost is the team's own: a refused task can wait behind 256 that no node will take, until those fail.
+Sharing a lane among tasks with the same refusers was passed over: in a large pool each task meets them in another order.
+
+The test of that fix found an urgent small task that stayed on the bench, behind 300 that fitted no node. So a node now looks at the first benched lane that fits it, and each second about 256 of the others look for a node
+(`TestARefusedTaskIsNotHeldUpByHundredsThatCannotUseItsNode`). The cost is the team's own: with 20,000 on its bench, one may wait 80 s beside an idle node.
 
 **Tests.** `TestRefusedSingleTasksAreEachAskedOnceAndLeaveTheNodeOpen`, `TestThousandsOfRefusedSingleTasksLeaveTheNodeOpen` and `TestAPlacementPassesFewOfManyRefusedTasksWhichAllRunElsewhere`.

@@ -60,6 +60,14 @@ func (t *branch) search(room grant.Resources, on *node, best *place) *place {
 	return t.below[1].search(room, on, t.below[0].search(room, on, best))
 }
 
+func (t *branch) each(visit func(*branch)) {
+	if t != nil {
+		t.below[0].each(visit)
+		visit(t)
+		t.below[1].each(visit)
+	}
+}
+
 // side returns on which side of t a branch belongs. The resource whose highest differing bit is higher decides.
 func (t *branch) side(b *branch) int {
 	ours, theirs := t.own.request, b.own.request

@@ -365,6 +365,12 @@ func (p *Placer[T]) tend(now mono.Time) {
 			t.order[i].lane.weigh()
 		}
 		p.freshen(t.order[p.tended%len(t.order)].lane)
+		turns := uint64(t.busy/maxRefusedLanes + 1) //nolint:gosec // It is a count.
+		t.bench.root.each(func(b *branch) {         // A node sees only the first of these that fits, so they take turns to look for one.
+			if b.rank%turns == uint64(p.tended)%turns { //nolint:gosec // So is this.
+				p.freshen(b.own.lane)
+			}
+		})
 	}
 	p.tendTurns()
 	for _, n := range slices.Backward(p.claimed) { // Backward, because unclaim fills a gap from the end.

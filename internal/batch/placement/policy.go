@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -72,6 +73,18 @@ func (p *Placer[T]) laneFor(n *node) *lane {
 // laneOf returns, of a team's lanes that fit a node, the first in line as that node sees it. Only lanes at the front are
 // moved by what it sees. With a claim, only that and higher priorities count.
 func (p *Placer[T]) laneOf(t *team, n *node, claim *lane) *lane {
+	seated := p.seatedLaneOf(t, n, claim)
+	if t.bench.root == nil {
+		return seated
+	}
+	benched := t.bench.firstIn(n.Free.Min(t.unclaimed(p.allowance(t))), nil) // By size alone, which passes none.
+	if rival := cmp.Or(seated, claim); benched != nil && benched.mayUse(n) && (rival == nil || benched.rank > rival.rank) {
+		return benched
+	}
+	return seated
+}
+
+func (p *Placer[T]) seatedLaneOf(t *team, n *node, claim *lane) *lane {
 	var first *lane
 	var least int64
 	lean, allowed := p.lean(n, &t.line), p.allowance(t)

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"testing"
+	"time"
 
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/grant"
@@ -35,5 +36,37 @@ func TestAPlacementPassesFewOfManyRefusedTasksWhichAllRunElsewhere(t *testing.T)
 	lend(1)
 	if _, nodes := r.drain(); len(nodes) != tasks {
 		t.Errorf("%d went to the other node", len(nodes))
+	}
+}
+
+func TestARefusedTaskIsNotHeldUpByHundredsThatCannotUseItsNode(t *testing.T) {
+	r, nodes := newRig(), []*session.Node{{Index: 0}, {Index: 1}}
+	add := func(name string, shape Shape, refusers ...int) {
+		j := &job{name: name, Shape: shape, Constraint: Constraint{Refusers: new(Refusers)}}
+		for _, node := range refusers {
+			j.Refusers.Add(node, 0)
+		}
+		r.Add(&j.Ticket, j, shape)
+	}
+	for range 2 * maxRefusedLanes {
+		add("large", Shape{Request: size(9, 9)}, 0)
+		add("refused by both", Shape{Request: size(1, 1)}, 0, 1)
+	}
+	add("last", Shape{Request: size(1, 1)}, 0)
+	add("urgent", Shape{Request: size(1, 1), Priority: 1}, 0)
+	r.want(t)
+	for _, n := range nodes {
+		n.Grant.Target = size(4, 4)
+		r.SetNode(r.now, n.Index, RoomOn(n, n.Grant.Target))
+	}
+	r.want(t, "urgent")
+	var later []string
+	for range 6 {
+		r.now = r.now.Add(time.Second)
+		names, _ := r.drain()
+		later = append(later, names...)
+	}
+	if len(later) != 1 || later[0] != "last" {
+		t.Errorf("then it placed %q", later)
 	}
 }

@@ -116,6 +116,9 @@ func (t *tx) takeRow(theirs registry.Row) (isNews bool, err error) {
 		return false, err
 	}
 	old, merged, err := t.merge(theirs)
+	if err == nil {
+		err = t.repeatLostSteps(old, theirs)
+	}
 	if err == nil && reflect.DeepEqual(merged, theirs) {
 		err = t.delete(unsentBucket, theirs.Key())
 	}

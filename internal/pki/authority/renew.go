@@ -21,7 +21,9 @@ type renewal struct {
 	record registry.Certificate
 	isNews bool // The file does not know that the holder has it.
 	due    bool
-	urgent bool // It is in the last third of its life.
+	// fromLater says that it may be from a step of a rotation that the file has lost, so that the file's CAs must not replace its holder's.
+	fromLater bool
+	urgent    bool // It is in the last third of its life.
 }
 
 // examine takes a certificate that is on no record, as after a restore, at its word: the CA has signed it.
@@ -37,6 +39,9 @@ func (t *tx) examine(shown *x509.Certificate) (r renewal, err error) {
 		return r, err
 	}
 	stated := recordOf(shown)
+	if !slices.Contains(t.issuers(), stated.Issuer) { // It may have been dropped since the handshake.
+		return r, refuse("this certificate of %v is from a CA that has been replaced; enrol again", id)
+	}
 	signed, life := stated.Issued, stated.Expires-stated.Issued
 	if i := slices.IndexFunc(r.Certificates, func(c registry.Certificate) bool { return c.Serial == stated.Serial }); i >= 0 {
 		r.record = r.Certificates[i].Merge(stated)
@@ -54,6 +59,7 @@ func (t *tx) examine(shown *x509.Certificate) (r renewal, err error) {
 		r.record.Pools = registry.Union(r.record.Pools, c.Pools)
 	}
 	r.isNews, r.record.Shown = !r.record.Shown, true
+	r.fromLater = r.record.Trust == "" && t.head.phase() != Steady
 	r.urgent = t.now-signed >= life/3*2
 	// Renewing after a third leaves two thirds in which to notice that it fails.
 	r.due = t.now-signed >= life/3 || r.record.Trust != t.head.trustID() || len(r.record.Parents) > 0 || !slices.Equal(r.record.Pools, stated.Pools)
@@ -122,7 +128,7 @@ func (s *Server) renew(ctx context.Context, shown *x509.Certificate, key crypto.
 	switch {
 	case listWasRead(err), r.urgent && pki.Role(r.Role).Serves():
 		return s.Store.renew(shown, key, listWasRead(err))
-	case forced || r.urgent:
+	case forced || r.urgent || r.fromLater:
 		return pki.Bundle{}, fmt.Errorf("%w to tell whether this certificate is revoked: %w", errNeedsLedger, err)
 	}
 	return folder, nil

@@ -292,3 +292,29 @@ func BenchmarkRestore(b *testing.B) {
 		}
 	})
 }
+
+func TestAFileFromTheMiddleOfARotationTrustsNoCAThatWasDropped(t *testing.T) {
+	for _, backedUpAfter := range []int{1, 2} {
+		s, l := newStore(t), newLedger()
+		kept, shutOut := leaf(s.Issue(named(pki.Node, "n"))), leaf(s.Issue(named(pki.Operator, "gone")))
+		var restore func()
+		var last pki.Bundle
+		for step := 1; step <= int(phases); step++ {
+			must(s.Rotate(nil, true))
+			last = must(s.ask(kept, someKey(), false))
+			if kept = leaf(last, nil); step == backedUpAfter {
+				restore = s.backUp()
+			}
+			l.sync(s)
+		}
+		restore()
+		if r, _, err := s.receive(kept); err != nil || !r.fromLater {
+			t.Errorf("before it has read the ledger, it would hand out its CAs: %v", err)
+		}
+		l.sync(s)
+		if now := must(s.ask(kept, someKey(), false)); string(now.CA) != string(last.CA) {
+			t.Errorf("a copy from after step %d hands out other CAs", backedUpAfter)
+		}
+		wantRefusal(t, second(s.ask(shutOut, someKey(), false)), "has been replaced")
+	}
+}

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/pki/registry"
 )
 
 // Phase is how far the replacement of a CA has come. Each phase begins only once every holder has taken the one
@@ -90,14 +92,49 @@ func (b BehindError) Error() string {
 // first step; nil means a fresh one. With force it shuts out the holders that are behind.
 func (s *Store) Rotate(next *pki.CA, force bool) (phase Phase, err error) {
 	err = s.update(func(t *tx) error {
-		if err := t.step(next, force); err != nil {
-			return err
-		}
-		t.head.Stage++
+		err := t.advance(next, force)
 		phase = t.head.phase()
-		return t.put(headBucket, headKey, t.head)
+		return err
 	})
 	return phase, err
+}
+
+func (t *tx) advance(next *pki.CA, force bool) error {
+	if err := t.step(next, force); err != nil {
+		return err
+	}
+	t.head.Stage++
+	t.issuers = sync.OnceValue(t.head.issuerIDs)
+	return t.put(headBucket, headKey, t.head)
+}
+
+// laterTrustIDs returns that of each phase that is left of a rotation.
+func (h head) laterTrustIDs() (ids []string) {
+	for h.phase() != Steady {
+		if h.Stage++; h.phase() == Steady {
+			h.CAs = h.CAs[1:]
+		}
+		ids = append(ids, h.trustID())
+	}
+	return ids
+}
+
+// repeatLostSteps takes a row of the file's and the ledger's. A certificate that only the ledger has, and that came with a later phase's
+// CAs, shows that the file was put back. Left so, it would have the fleet trust a CA that was dropped.
+func (t *tx) repeatLostSteps(ours, theirs registry.Row) (err error) {
+	if theirs.Holder == nil {
+		return nil
+	}
+	for _, c := range theirs.Holder.Certificates {
+		known := func(own registry.Certificate) bool { return own.Serial == c.Serial && own.Trust == c.Trust }
+		if t.now >= c.Expires || ours.Holder != nil && slices.ContainsFunc(ours.Holder.Certificates, known) {
+			continue
+		}
+		for steps := slices.Index(t.head.laterTrustIDs(), c.Trust) + 1; steps > 0 && err == nil; steps-- {
+			err = t.advance(nil, true)
+		}
+	}
+	return err
 }
 
 func (t *tx) step(next *pki.CA, force bool) (err error) {

@@ -105,14 +105,26 @@ func (in *Inputs) Claim(pool, team string, needed func() bool) *Claim {
 	return &Claim{Dir: dir, in: in, pool: pool, team: team, needed: needed}
 }
 
-// Fetch gets the chunks that the node lacks, a few at once, and tries each again by itself.
+// Fetch gets the chunks that the node lacks, a few at once, and tries each again by itself. It goes on past one that is damaged, since
+// only a read marks a chunk for the next submission to replace.
 func (c *Claim) Fetch(ctx context.Context, chunks []container.Chunk) error {
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(chunksAtOnce)
+	var lost atomic.Pointer[error]
 	for _, chunk := range chunks {
-		fetches.Go(func() error { return c.fetch(ctx, chunk) })
+		fetches.Go(func() error {
+			err := c.fetch(ctx, chunk)
+			if errors.Is(err, store.ErrNoChunk) {
+				lost.Store(&err)
+				return nil
+			}
+			return err
+		})
 	}
-	return fetches.Wait()
+	if err := fetches.Wait(); lost.Load() == nil {
+		return err
+	}
+	return *lost.Load()
 }
 
 func (c *Claim) fetch(ctx context.Context, chunk container.Chunk) error {

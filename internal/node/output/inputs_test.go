@@ -70,3 +70,22 @@ func TestANodeFetchesAChunkOnceForEachTeamAndKeepsItOnlyWhileThatIsCheap(t *test
 		want("later", 3, 0)
 	})
 }
+
+type damagedChunks struct{ slowChunks }
+
+func (s *damagedChunks) ReadChunk(context.Context, store.ChunkPlace, *bytes.Buffer) error {
+	s.reads.Add(1)
+	return store.ErrNoChunk
+}
+
+func TestOneFetchFindsEveryDamagedChunk(t *testing.T) {
+	from, chunks := new(damagedChunks), make([]container.Chunk, 10*chunksAtOnce)
+	for i := range chunks {
+		chunks[i] = container.ChunkOf(make([]byte, i))
+	}
+	in := OpenInputs(t.TempDir(), from, grant.GiB, func() grant.Bytes { return grant.GiB })
+	err := in.Claim("pool", "ads", func() bool { return true }).Fetch(t.Context(), chunks)
+	if !errors.Is(err, store.ErrNoChunk) || from.reads.Load() != int64(len(chunks)) {
+		t.Errorf("it read %d of %d, and says: %v", from.reads.Load(), len(chunks), err)
+	}
+}

@@ -35,11 +35,16 @@ func (d *Driver) stageInputs(t *task, spec *container.Spec, p *sandbox.Plan) err
 	}
 	claim := d.inputs.Claim(t.record.Pool, spec.Team, func() bool { return t.Doomed().Err() == nil && (t.waiterPID() == 0 || t.Launching()) })
 	p.Chunks = claim.Dir
+	var lost error
 	for i, f := range spec.Files {
 		switch err := t.unlessKilled(func() error { return claim.Fetch(t.Doomed(), f.Chunks) }); {
 		case t.Doomed().Err() != nil:
 			return t.Doomed().Err()
-		case errors.Is(err, store.ErrNoChunk), errors.Is(err, output.ErrOverScratch):
+		case errors.Is(err, store.ErrNoChunk): // The other files are read too, so that one submission mends all.
+			lost = cmp.Or(lost, fmt.Errorf("files[%d]: %w", i, err))
+		case err != nil && lost != nil:
+			return lost
+		case errors.Is(err, output.ErrOverScratch):
 			return fmt.Errorf("files[%d]: %w", i, err)
 		case errors.Is(err, output.ErrDiskShort):
 			t.Kill(container.End{Reason: container.NodeFault, Cause: container.CauseFilledDisk, Detail: err.Error()})
@@ -48,5 +53,5 @@ func (d *Driver) stageInputs(t *task, spec *container.Spec, p *sandbox.Plan) err
 			return sandbox.NodeFault(output.CopyFailed(fmt.Errorf("fetching files[%d]: %w", i, err)))
 		}
 	}
-	return nil
+	return lost
 }

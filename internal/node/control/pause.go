@@ -80,9 +80,7 @@ func (t *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 		if c.state.Phase < host.Dying && c.meter != nil && c.begun {
 			headroom = min(headroom, c.judgeLocked())
 			c.pause.want = c.overLimitLocked(now) || c.state.Paused || pauseAll || c.standing.swollen
-			if c.pause.loose = t.loose && c.leastLocked() != drip; c.pause.loose && c.state.Paused {
-				headroom = min(headroom, mostLeaked)
-			}
+			headroom = min(headroom, c.loosenLocked(t.loose))
 			c.keepHeldLocked(c.pause.want || c.standing.out, unsure)
 			c.keepSweepingLocked(t.sweepers[c.Parent.String()], now, c.limits.Collapse && !pauseAll && (c.state.Paused || !squeezed))
 		} else if c.state.Phase == host.Live && c.limits.High > 0 { // It is about to start.
@@ -101,6 +99,14 @@ func (t *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 // Loosen has Bound lift the quotas of containers that are paused or sit out, so that they let go of the kernel's locks. One that
 // has grown by mostLeaked since it was paused is held all the same.
 func (t *Table) Loosen(loose bool) { t.loose = loose }
+
+// loosenLocked returns how much the container may grow for that, before it must be looked at again.
+func (c *Container) loosenLocked(loose bool) (headroom grant.Bytes) {
+	if c.pause.loose = loose && c.leastLocked() != drip; c.pause.loose && c.state.Paused {
+		return mostLeaked
+	}
+	return math.MaxInt64
+}
 
 // HoldsAny reports whether some container is paused, or sits out a turn.
 func (t *Table) HoldsAny() bool {

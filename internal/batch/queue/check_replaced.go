@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"path"
 	"strconv"
+	"strings"
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
@@ -31,11 +32,32 @@ func suppliedTo(spec *container.Spec, inJob bool) (supplied, error) {
 		if by, taken := s.env[ref.Env]; taken {
 			return s, badField("secrets", "has one as %s, which %s would replace", ref.Env, by)
 		}
+		if ref.Env == "" && isSaved(spec, ref.File) {
+			return s, badField("secrets", "has one at %s, in the checkpoint, which would store it and give later attempts its old value", ref.File)
+		}
 		if ref.Env == "" {
 			s.files[placeOf(ref.File)] = "secret " + ref.Name
 		}
 	}
 	return s, s.check(spec)
+}
+
+// isSaved reports whether one of a spec's files is known to be in its checkpoint.
+func isSaved(spec *container.Spec, file string) bool {
+	root := "/tmp"
+	if spec.Image != "" {
+		root = "/"
+	}
+	folder := spec.Checkpoint
+	if folder == "" || !path.IsAbs(folder) && spec.Image != "" && spec.Dir == "" { // Only its node knows the image's working folder.
+		return false
+	}
+	for _, above := range []string{spec.Dir, root} {
+		if !path.IsAbs(folder) {
+			folder = path.Join(above, folder)
+		}
+	}
+	return strings.HasPrefix(path.Join(root, file), path.Clean(folder)+"/")
 }
 
 // check takes a spec, or a task's part of one.

@@ -18,3 +18,18 @@ func TestANodeIsToldWhichOfATasksFilesAreSecrets(t *testing.T) {
 		t.Errorf("it was sent %+v", sent)
 	}
 }
+
+func TestASecretsFileInTheCheckpointIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		image, dir, checkpoint, file string
+		refused                      bool
+	}{
+		{"", "", "/tmp", "token", true}, {"", "", "ck", "ck/token", true}, {"", "app", ".", "app/token", true}, {"image", "/app", "ck", "/app/ck/token", true},
+		{"", "", "ck", "ck-token", false}, {"image", "", "/tmp", "token", false}, {"", "", "", "token", false},
+	} {
+		spec := &container.Spec{Image: c.image, Dir: c.dir, Checkpoint: c.checkpoint, Secrets: []container.SecretRef{{Name: "token", File: c.file}}}
+		if _, err := suppliedTo(spec, false); (err != nil) != c.refused {
+			t.Errorf("%+v gave %v", c, err)
+		}
+	}
+}

@@ -104,7 +104,11 @@ func (c Checkpoint) Save(s Saving) error {
 		if !sound {
 			return c.Store.ReleaseCheckpoint(ctx, c.Attempt)
 		}
-		return c.Store.SaveCheckpoint(ctx, c.Attempt, c.Dir, s.Limit, stillSound)
+		err := c.Store.SaveCheckpoint(ctx, c.Attempt, c.Dir, s.Limit, stillSound)
+		if errors.Is(err, store.ErrTooLarge) {
+			_ = c.Store.ReleaseCheckpoint(ctx, c.Attempt) // Or else the next attempt waits a while.
+		}
+		return err
 	})
 	// An agent that died while it removed the folder would leave a part of it for the next to save.
 	return errors.Join(err, os.Rename(c.Dir, c.Dir+".saved"))

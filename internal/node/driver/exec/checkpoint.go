@@ -98,7 +98,7 @@ func (d *Driver) saveCheckpoint(t *task, end container.End, announced func()) er
 	return c.Save(output.Saving{Limit: d.cfg.Scratch, Leaving: d.closing.Load, Judge: func() (bool, func() error) {
 		defer announced()                      // A save has beats of its own, and none may follow it.
 		stillSound := d.disk.WhileWritesHold() // A file may be dropped from the cache while the save is on its way to it.
-		return end.Reason != container.OverDisk && ran && d.checkScratch(t) == nil && !t.writtenBySurvivors(c.Dir), stillSound
+		return ran && d.checkScratch(t) == nil && !t.writtenBySurvivors(c.Dir), stillSound
 	}})
 }
 

@@ -66,6 +66,20 @@ func TestTheNextAttemptWaitsWhileADiskHoldsUpTheSave(t *testing.T) {
 	}
 }
 
+func TestACheckpointIsSavedThoughOtherFilesPassedTheScratchLimit(t *testing.T) {
+	r, task := exitedTask(t)
+	calls := make(chan string, 1)
+	r.cfg.Store, task.record.Checkpoint = pulseStore{fullStore{}, calls}, "/tmp/saved"
+	if err := os.Mkdir(filepath.Join(r.cfg.scratch("c"), scratch.CheckpointDir), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if err := r.saveCheckpoint(task, container.End{Reason: container.OverDisk, Usage: container.Usage{Started: 1}}, func() {}); err != nil || len(calls) == 0 {
+			t.Errorf("it was not saved: %v", err)
+		}
+	})
+}
+
 // fullStore refuses small writes until one time, and saves until another.
 type fullStore struct {
 	output.Store

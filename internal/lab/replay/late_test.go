@@ -47,6 +47,19 @@ func TestSurgesThatRestoredLateNowPass(t *testing.T) {
 	}
 }
 
+func TestAServiceThatTheKeeperHeldForLongIsNotHurtByLaterKills(t *testing.T) {
+	for kills, seed := range map[string]uint64{
+		"the agent's for the next service": 50000173, "a stuttering agent's": 50000187, "those at the end of the hold": 50000400,
+	} {
+		t.Run(kills, func(t *testing.T) {
+			t.Parallel()
+			if _, err := DrawSurge(seed).Hostile().Run(t.Context(), Options{}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 func TestNoiseThatAnEmptyMachineShowedDoesNotKeepAGrantTooLarge(t *testing.T) {
 	if err := DrawSurge(9900443).Hostile().runOnEachMachine(t); err != nil {
 		t.Error(err)

@@ -144,7 +144,7 @@ func (p *plan) bringForward(waiting []reclaim.Victim) bool {
 		}
 	}
 	certain = reclaim.Choose(certain, p.containers, p.forNotices())
-	late := p.harm(batchOf(certain[len(p.taken):]), 0, idle)
+	late := p.harm(reclaim.BatchOf(certain[len(p.taken):]), 0, idle)
 	if late > 0 && time.Second+late+host.Step > left { // Another bad step would leave too little.
 		b.until, b.shut = max(b.until, b.disturbance.last.Add(calm)), true
 	}
@@ -277,13 +277,6 @@ func (e *Envelope) harmless(idle float64) float64 {
 		return 0
 	}
 	return max(idle/8, idle-2*e.Load.Spare)
-}
-
-func batchOf(chosen []reclaim.Victim) (b reclaim.Batch) {
-	for _, k := range chosen {
-		b = b.With(reclaim.PagesOf(k.Container))
-	}
-	return b
 }
 
 // victims sums up the containers that are being killed.

@@ -143,6 +143,9 @@ func (c *Core) kill(containers []host.Container, w *host.Watch, silent bool) {
 		}
 		victims = reclaim.Choose(victims, containers, []reclaim.Demand{more})
 	}
+	if n.Holding && c.mustEmpty(victims, w) {
+		victims = reclaim.Choose(victims, containers, []reclaim.Demand{n.ForHeldStart()})
+	}
 	for _, k := range victims {
 		why := k.End()
 		if silent { // Otherwise the keeper was only first to see a race.
@@ -151,6 +154,14 @@ func (c *Core) kill(containers []host.Container, w *host.Watch, silent bool) {
 		why.Detail = container.Clip(why.Detail)
 		c.host.Kill(k.ID, why)
 	}
+}
+
+// mustEmpty reports whether all of batch should go with the victims that a held service waits for. A long wait takes much of
+// that service's Restore, and whoever kills next won't know of it. Nor could the kills at the end of the hold be put off.
+func (c *Core) mustEmpty(victims []reclaim.Victim, w *host.Watch) bool {
+	n, now := &c.node, c.sample.At
+	wait := now.Sub(n.HeldAt) + n.Slowest(reclaim.BatchOf(victims))
+	return len(victims) > 0 && n.MayEmptyForHold() && (wait > envelope.BriefHold || c.left(now, w) < envelope.EvictionInterval)
 }
 
 // crowded reports whether the services could need the cores of so many victims.

@@ -50,6 +50,14 @@ type Victim struct {
 // Cost returns the core-seconds that it takes to free the victim.
 func (v Victim) Cost() float64 { return PagesOf(v.Container).Cost() }
 
+// BatchOf sums up some victims.
+func BatchOf(chosen []Victim) (b Batch) {
+	for _, k := range chosen {
+		b = b.With(PagesOf(k.Container))
+	}
+	return b
+}
+
 // End returns the readings that condemned the victim, and the reason why it was the one.
 func (v Victim) End() container.End {
 	end := v.For.Why()

@@ -200,6 +200,11 @@ func (n *Node) ForHeldStart() Demand {
 	}}
 }
 
+// MayEmptyForHold reports whether the running services could bear the death of all of batch, while the held ones leave their cores idle.
+func (n *Node) MayEmptyForHold() bool {
+	return n.Cost <= n.Budget+placementShare*n.heldCores*CatchUp.Seconds()
+}
+
 // LostAfterHold returns the core-seconds that the services would lose in the worst surge, if the chosen containers were killed now,
 // no others after them, and the held services were let go after a wait. The running ones have all of their memory at once.
 // It also returns when they would begin to lose most of that.

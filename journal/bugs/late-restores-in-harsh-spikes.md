@@ -19,9 +19,7 @@ the agent two of those then met, on 2 nodes of 8,000. A longer series of kills c
 
 ## Still open
 
-`race-meets-a-costly-exit` was the one late restore left on 8,000 of the last seed's nodes, at 2.1 s. A sheltered container had just ended, and the race's highest weight is for all that are dying. Leaving room for that
-in the budget is the same as having no shelter for the costliest, which is what lets tasks in small pages finish. A weight for each victim would need a cgroup for each; it was not tried.
-`TestARaceJustAsAShelteredContainerExitsKeepsWithinTheBudget` is expected to fail.
+`race-meets-a-costly-exit` was the one late restore left on 8,000 of the last seed's nodes. It has [since been fixed](race-meets-a-costly-exit.md).
 
 `unprobed-service-near-its-target` is seed 6400230. Where targets are unknown, a node of 2 cores allows for at most 0.78 spare. Allowing for the root of twice the services' use took its late replicas from 25 to 0
 on 150 nodes. But an independent test then found a real node of 3 cores, half idle, whose tasks got a tenth of a core and never finished, for no gain in latency. That was worse, and the change was undone:

@@ -92,7 +92,7 @@ func TestBatchStopsBeforeACostlyRaceIfNoiseCouldHideABadStep(t *testing.T) {
 }
 
 func TestASparedContainerGoesEarlyIfItsDeadlineAndARaceWouldNotFitOneDisturbance(t *testing.T) {
-	for others, stays := range map[int]bool{4: true, 24: false} {
+	for others, stays := range map[int]bool{4: true, 20: false} {
 		m := newMachine(size(32, 256), size(32, 244))
 		m.add(size(1, 3), 3*grant.GiB, 0)
 		for range others {

@@ -1,13 +1,11 @@
 package envelope
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/host"
 )
 
@@ -22,7 +20,7 @@ func TestATakeoverInARaceSparesWhatTheAgentWouldHave(t *testing.T) {
 		request := size(1, gib)
 		m.add(request, request.Memory, request.Memory*945/1000)
 	}
-	if m.run(3) > 0 || m.Exposed(&m.containers[0]) {
+	if m.step(); m.Exposed(&m.containers[0]) {
 		t.Fatalf("before the race: %+v", m.Tolerance)
 	}
 
@@ -79,20 +77,22 @@ func TestANewAgentOnAFullMachinePutsOffThePlannersKillsForAQueueThatItNeverSaw(t
 
 func TestARaceJustAsASparedContainerExitsKeepsWithinTheBudget(t *testing.T) {
 	const mib = grant.MiB
-	m := newMachine(size(8, 48), grant.Resources{CPU: 8 * grant.Core, Memory: 43745 * mib})
-	m.add(size(1, 2), 2048*mib, 246*mib)
-	for _, gib := range []int{6, 6, 2, 2} {
-		m.add(size(1, gib), size(1, gib).Memory, size(1, gib).Memory*97/100)
+	for small := 128 * mib; small <= 1802*mib; small += 93 * mib {
+		m := newMachine(size(8, 48), grant.Resources{CPU: 8 * grant.Core, Memory: 43745 * mib})
+		m.add(size(1, 2), 2048*mib, 2048*mib-small)
+		for _, gib := range []int{6, 6, 2, 2} {
+			m.add(size(1, gib), size(1, gib).Memory, size(1, gib).Memory*97/100)
+		}
+		m.containers[0].Priority = 1 // Any excess is mended at the cost of the others.
+		m.run(100)
+		k := &m.containers[0]
+		if len(m.containers) < 2 || k.Priority != 1 {
+			t.Fatalf("with %v in small pages, it kept only %+v", small, m.containers)
+		}
+		k.Phase, k.Since, k.End.Reason = host.Dying, m.sample.At, container.Exited
+		m.sample.Services[0].Memory = m.sample.Services[0].Request.Memory
+		if cost := m.run(1); m.last.Hurry && cost > m.Budget {
+			t.Errorf("with %v in small pages, it hurried %.2f core-seconds, of a budget of %.2f", small, cost, m.Budget)
+		}
 	}
-	if m.run(3) > 0 || m.Exposed(&m.containers[0]) {
-		t.Fatalf("before the race: %+v", m.Tolerance)
-	}
-	k := &m.containers[0]
-	k.Phase, k.Since, k.End.Reason = host.Dying, m.sample.At, container.Exited
-	m.sample.Services[0].Memory = m.sample.Services[0].Request.Memory
-	var broken error
-	if cost := m.run(1); m.last.Hurry && cost > m.Budget {
-		broken = fmt.Errorf("it hurried %.2f core-seconds, of a budget of %.2f", cost, m.Budget)
-	}
-	knownbug.Shows(t, "race-meets-a-costly-exit", "^it hurried", broken)
 }

@@ -43,9 +43,10 @@ type Outcome struct {
 // course is the conditions of a race.
 type course struct {
 	*Tolerance
-	idle   grant.Bytes // What the services leave as it begins.
-	growth float64     // In bytes a second.
-	from   float64     // Until so many seconds have passed, victims take only cores that nobody wants.
+	idle    grant.Bytes // What the services leave as it begins.
+	growth  float64     // In bytes a second.
+	from    float64     // Until so many seconds have passed, victims take only cores that nobody wants.
+	unlucky bool        // The dearest of the spared containers exits just then.
 }
 
 // Fits reports whether batch could hold these pages, beside services that leave so much idle.
@@ -77,7 +78,7 @@ func (t *Tolerance) sudden(idle grant.Bytes, pages []Pages) course {
 	for i := range pages {
 		free -= pages[i].Memory
 	}
-	return course{Tolerance: t, idle: idle - 2*max(0, free)/wakeParts, growth: t.fastest}
+	return course{Tolerance: t, idle: idle - 2*max(0, free)/wakeParts, growth: t.fastest, unlucky: true}
 }
 
 // plan spares the containers that would cost the services most, as far as their requests fit the unrequested memory, until the
@@ -90,7 +91,7 @@ func (r *Race) plan(pages []Pages, c course, enough float64) Outcome {
 		return best
 	}
 	const mostMisses = 6 // The candidates get worse, and each costs a race.
-	room, misses := c.Unrequested, 0
+	room, misses, exit := c.Unrequested, 0, 0.0
 	for _, candidate := range r.rank(c) {
 		if candidate.Request > room {
 			continue
@@ -111,11 +112,26 @@ func (r *Race) plan(pages []Pages, c course, enough float64) Outcome {
 		if !better {
 			misses++
 		}
-		if best.Lost <= enough || misses == mostMisses {
+		if better && c.unlucky {
+			exit = r.dearestExit()
+		}
+		if best.Lost+exit <= enough || misses == mostMisses {
 			break
 		}
 	}
+	best.Lost += exit
 	return best
+}
+
+// dearestExit returns the most that a spared container would add to the race by exiting, since it would be hurried with the victims.
+// That counts even while there are none, or one more start could make the race leap past its budget.
+func (r *Race) dearestExit() (cost float64) {
+	for i := range r.runners {
+		if k := &r.runners[i]; k.spared {
+			cost = max(cost, k.cost)
+		}
+	}
+	return cost
 }
 
 // entry is the least that orders a runner. A sort copies what it compares.

@@ -47,11 +47,28 @@ func (p *overcommit) choppy() bool { return p.closings > 4 }
 // mayRise reports whether the admitted work is fast enough for more. Between frequent dips, those that wait must first have
 // had a good minute, or their patience would run out.
 func (p *overcommit) mayRise(c *cpuState) bool {
-	if p.squeezed || p.choppy() && slices.ContainsFunc(c.containers, func(k host.Container) bool { return waited(c.now, &k) > 2*time.Minute }) {
+	if p.squeezed || p.sendingAway(c) || p.choppy() && slices.ContainsFunc(c.containers, func(k host.Container) bool { return waited(c.now, &k) > 2*time.Minute }) {
 		return false
 	}
 	const unhindered = 0.95 // A thread that has this much of its own core's gaps is not slowed by the others.
 	return p.odometer.speed(time.Second) > min(reopenSpeed, unhindered*perThread(c.estimate)) || c.held.cpu == 0
+}
+
+// noteOutlasted looks for a container that was killed for CPU after a long wait.
+func (p *overcommit) noteOutlasted(c *cpuState) {
+	for i := range c.containers {
+		k := &c.containers[i]
+		if k.End.Reason == container.ReclaimedCPU && k.WaitingSince != 0 && k.Since.Sub(k.WaitingSince) > grant.MinPatience*3/4 {
+			p.outlastedAt = max(p.outlastedAt, k.Since)
+		}
+	}
+}
+
+// sendingAway reports whether tasks have lately run out of patience here, and the node is as busy as it was. The room that they left is
+// the first that their scheduler would find, so they would come back, only to be killed again.
+func (p *overcommit) sendingAway(c *cpuState) bool {
+	const toFindAnother = 3 * time.Minute
+	return p.outlastedAt != 0 && c.now.Sub(p.outlastedAt) < toFindAnother && c.habits.available.mean() < (1-busyAbove)*c.estimate.capacity
 }
 
 func waited(now mono.Time, k *host.Container) time.Duration {

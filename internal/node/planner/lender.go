@@ -48,6 +48,8 @@ type second struct {
 	unproven  float64 // What new services count for beyond their use, in the last step.
 	available float64 // What the load allowed batch.
 	latest    float64 // The same, in the last step alone.
+	// cleared is the most memory that batch had to make way for. A sudden growth is taken to go on, and kills for more than it takes.
+	cleared grant.Bytes
 }
 
 func (m *second) add(r *reading, demand, available float64) {
@@ -72,6 +74,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	if fresh {
 		p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
 	}
+	p.second.cleared = max(p.second.cleared, p.bounds.Used+p.bounds.Grown(2*host.Step))
 	room := p.killAhead(s, containers, d) - bytes(r.unproven.memory)
 	p.waiting.returning, p.waiting.life = bytes(p.memory.returning), p.habits.life
 	p.waiting.step(s.At, containers, p.bounds, p.estimate.demand < surelyBusy*r.capacity, d)
@@ -139,7 +142,7 @@ func (p *lender) eachSecond(s *host.Sample, b batch, room grant.Bytes, d *Decisi
 	m := &p.second
 	used := load{m.demand, p.bounds.Used.GiB()}
 	d.Usage.Requested = p.meter.learn(s)
-	p.habits.add(s, m, used.memory, b)
+	p.habits.add(s, m, m.cleared.GiB(), b)
 	p.cpu.eachSecond(&p.state, m, d)
 	p.memory.eachSecond(s, used.memory, room.GiB(), b, &p.habits)
 	d.Usage.Reserve.Memory = p.bounds.Reserve

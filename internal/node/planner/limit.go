@@ -104,9 +104,11 @@ func (l *limiter) react(r *reading, d *estimate, tail float64, ran bool) {
 	jammed := l.pressure > jamPressure || full && r.pressure-l.ownPressure > jamPressure
 	distressed := r.used > 0.7*r.capacity && (r.strain > 1 || jammed)
 	startled := d.surprise > startling && tight(d.asRead())
+	// One reading is all that is known of the load after a jump. If luck made it look harmless, batch would run into it again.
+	leapt := d.surprise > jumpAlarm && tight(d.asRead().plus(likelyWidths*d.deviation))
 	switch {
 	case !ran:
-	case distressed || tight(d.last()):
+	case distressed || leapt || tight(d.last()):
 		l.flinch = flinchFor
 	case startled: // It is probably the luck of arrivals, and one more step will tell.
 		l.flinch = max(l.flinch, r.span/2)

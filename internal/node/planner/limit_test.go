@@ -65,3 +65,20 @@ func TestOneStepOfHighPressureStopsBatchIfNoCoreWasIdle(t *testing.T) {
 		t.Errorf("the limit is %v", n.Limits.CPU)
 	}
 }
+
+func TestAJumpThatLuckMayHaveMadeLookHarmlessStopsBatchUntilTheLoadHasShownItself(t *testing.T) {
+	for used, stopped := range map[float64]bool{25: false, 27.5: true} {
+		n := newNode(nil)
+		n.Use.CPU = 14 * grant.Core
+		n.run(30 * time.Second)
+		n.fill(12)
+		for step := range 600 {
+			n.Use.CPU = milli(14 + 0.4*float64(step%3-1))
+			n.run(host.Step)
+		}
+		n.Use.CPU = milli(used)
+		if n.run(time.Second / 2); (n.Limits.CPU == 0) != stopped {
+			t.Errorf("half a second after a jump to %v cores, the limit is %v", used, n.Limits.CPU)
+		}
+	}
+}

@@ -37,8 +37,9 @@ type overcommit struct {
 	squeezed    bool      // Some admitted work is short of its minimum share.
 	squeezedAt  mono.Time // When it last was.
 	closedUntil mono.Time
-	closings    float64 // How often that has begun, in about the last three minutes.
-	behind      float64 // See mostBehind.
+	outlastedAt mono.Time // When a container last ran out of patience.
+	closings    float64   // How often that has begun, in about the last three minutes.
+	behind      float64   // See mostBehind.
 	rises       rises
 }
 
@@ -50,6 +51,7 @@ func (p *overcommit) step(c *cpuState, r *reading, speed, supply float64) {
 	follow(&p.threads, available/perThread(c.estimate), r.span, r.capacity/12)
 	follow(&p.mostOffer, c.mostOffer, r.span, r.capacity/10)
 	p.countSpeed(c, r, speed, supply)
+	p.noteOutlasted(c)
 
 	ease(&p.closings, 0, r.span, 180)
 	was := p.squeezed

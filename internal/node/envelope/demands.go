@@ -47,7 +47,9 @@ func (p *plan) forBounds(all []reclaim.Demand) []reclaim.Demand {
 // forPlanner turns the planner's evictions into demands. They are dropped while services are recovering, or other kills are due.
 func (p *plan) forPlanner(all []reclaim.Demand) []reclaim.Demand {
 	recovering := p.breaker.disturbance.open(p.now) || p.now.Sub(max(p.tookOverAt, p.killedAt)) < reclaim.CatchUp+calm
-	if p.breaker.open(p.now) || p.Urgent() || recovering && p.hurts(1) {
+	// With under half of its reserve free, a node counts as racing even once nothing grows. Only the planner's kills end that.
+	urgent := p.Holding || p.Racing && (recovering || p.Grown(EvictionInterval) > max(0, p.Free))
+	if p.breaker.open(p.now) || urgent || recovering && p.hurts(1) {
 		return all
 	}
 	for _, e := range p.orders.Evict {

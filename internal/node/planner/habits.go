@@ -13,6 +13,8 @@ import (
 const (
 	// habitLives is how far back a repeated peak counts, in lives of a container.
 	habitLives = 12
+	// lifeOver is the seconds over which the age of containers is averaged.
+	lifeOver = 120
 	// stretchPeak is the most that containers are slowed through a recurring dip, just inside the promised third.
 	stretchPeak = 2.8
 	// The margins for containers that end later than expected, in standard deviations. One kill too few for CPU slows all.
@@ -27,6 +29,7 @@ type habits struct {
 	availableNow float64 // The same, over the last seconds.
 	ramp         ramp
 	life         float64 // The mean age of running containers, in seconds.
+	lifeSeen     int     // The seconds that have gone into that, up to lifeOver. It starts from nothing.
 	// held and exited are recent core-seconds of batch, and the cores of the containers that ended by themselves.
 	held, exited float64
 	countedAt    mono.Time
@@ -44,7 +47,8 @@ func (h *habits) add(s *host.Sample, m *second, memory float64, b batch) {
 	h.ramp.add(m.demand, m.capacity)
 	if b.age > 0 {
 		const keep = 1 - 1.0/1200
-		ease(&h.life, b.age.Seconds(), 1, 120)
+		ease(&h.life, b.age.Seconds(), 1, lifeOver)
+		h.lifeSeen = min(h.lifeSeen+1, lifeOver)
 		h.held, h.exited = h.held*keep+b.held.cpu, h.exited*keep
 	}
 	h.troughs.add(s.At, -h.available.mean(), m.capacity/10)

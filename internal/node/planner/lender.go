@@ -76,7 +76,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	}
 	p.second.cleared = max(p.second.cleared, p.bounds.Used+p.bounds.Grown(2*host.Step))
 	room := p.killAhead(s, containers, d) - bytes(r.unproven.memory)
-	p.waiting.returning, p.waiting.life = bytes(p.memory.returning), p.habits.life
+	p.waiting.returning, p.waiting.life, p.waiting.lifeUnsure = bytes(p.memory.returning), p.habits.life, p.habits.lifeSeen < lifeOver
 	p.waiting.step(s.At, containers, p.bounds, p.estimate.demand < surelyBusy*r.capacity, d)
 	p.collapser.goingOn = p.waiting.goingOn(containers, p.collapser.goingOn[:0])
 	p.collapser.step(containers, &p.bounds.Node, d)

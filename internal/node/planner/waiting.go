@@ -54,6 +54,8 @@ type waiting struct {
 	returning grant.Bytes     // The part of the idle memory that the services should take back while those run.
 	life      float64         // The mean age of running containers, in seconds, if that is known.
 	cost      float64         // Of those, when the room was last worked out.
+
+	lifeUnsure bool // The node has run batch too briefly for life to be more than a lower bound.
 }
 
 // pause is what is known of a container that has been paused.
@@ -217,7 +219,7 @@ func (k stuck) tired() bool {
 // It would start sooner elsewhere.
 func (w *waiting) heldTooLong(k stuck) bool {
 	sampling := k.pace*k.Memory.GiB() + 1
-	return k.held() && w.life > 0 && k.total.Seconds()-sampling > w.life/4
+	return k.held() && !w.lifeUnsure && w.life > 0 && k.total.Seconds()-sampling > w.life/4
 }
 
 // settle evicts for a paused container that has waited for long enough, or would wait in vain. It reports whether it did.

@@ -134,12 +134,13 @@ func (w *swings) turn(now mono.Time, v float64) {
 	w.extreme, w.rising = peak{now, v}, !w.rising
 }
 
-// recent returns the peaks within span of now.
+// recent returns the peaks within span of now, and forgets the others. The span grows with the age of what runs, and would take them back in.
 func (w *swings) recent(now mono.Time, span time.Duration) []peak {
 	n := 0
 	for n < len(w.peaks) && w.peaks[n].at != 0 && now.Sub(w.peaks[n].at) <= span {
 		n++
 	}
+	clear(w.peaks[n:])
 	return w.peaks[:n]
 }
 

@@ -36,3 +36,7 @@ The damper lets a rise through when the node would otherwise stand partly empty.
 The goal is met for a fifth of the finished work, so the turns gain more than their rework loses. And a node that had used its turns would lend nothing for up to five minutes after a surge, however idle.
 
 **Tests.** Expected to fail: `open_test.go` and `asleep_test.go` in `internal/lab/replay`.
+
+## A second try at `late-catch-up-when-full`
+
+With the rebuilt rule, counting on 1% of idle CPU made the failing surge pass only because its nodes then admitted no task at all. `rush` at 0.002 fell from 0.71 to 0.59 of the ceiling. It was not kept.

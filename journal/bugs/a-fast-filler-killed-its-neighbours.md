@@ -6,6 +6,8 @@
 
 **Fix.** It looks more often near the reserve, halts batch during a slow count, and waits for a victim's files. That entry has the details.
 
+On a real ext4 with a reserve of 512 MiB, two `dd` ran beside a neighbour with 100,000 files. The neighbour was killed in three runs of three before, and finished in three of three after.
+
 **Cost.** Up to 40 looks a second within 3 GiB of the default reserve. A disk can stay under its reserve, but above half of it, for as long as a victim's checkpoint takes to save.
 
 **Still open, as `disk-filler-kills-neighbours`:** XFS can take half of the reserve in one call.

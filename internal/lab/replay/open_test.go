@@ -100,3 +100,8 @@ func TestSweepsKeepWithinTheGrantOfAnAgentThatHasJustRestarted(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARunOfLuckyReadingsDoesNotLetAHostilePlannerOverlend(t *testing.T) {
+	_, err := DrawSurge(52000260).Hostile().Run(t.Context(), Options{})
+	knownbug.Shows(t, "lucky-readings-overlend", "^overlent on jump-3 .* took allocations to 3 cores", err)
+}

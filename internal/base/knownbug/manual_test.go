@@ -24,7 +24,7 @@ func TestTheManualListsJustTheBugsThatTestsShow(t *testing.T) {
 	var shown []string
 	_ = fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, _ error) error { // What it misses shows as a difference.
 		if strings.HasSuffix(path, "_test.go") {
-			shown = append(shown, ids(`knownbug\.Shows\(\w+, "([^"]+)"`, path)...)
+			shown = append(shown, ids(`knownbug\.Shows\([\w.]+, "([^"]+)"`, path)...)
 		}
 		return nil
 	})

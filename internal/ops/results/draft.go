@@ -106,8 +106,8 @@ func (d *Draft) receive(p Place, write func(io.Writer) error) (string, error) {
 	var err error
 	if p.packed() {
 		err = d.folder.unpack(name, p, write)
-	} else {
-		err = d.folder.create(name, write)
+	} else if err = d.folder.create(name, write); err == nil {
+		err = d.folder.keepMode(name, p)
 	}
 	if err != nil {
 		return "", errors.Join(err, d.folder.removeAll(name))
@@ -146,7 +146,15 @@ func (f *Folder) unpack(dir string, p Place, write func(io.Writer) error) error 
 	if err := archive.Unpack(root, packed, archive.Caller); err != nil {
 		return err
 	}
-	if err := f.root.Chmod(dir, made.Mode()); err != nil { // The archive's top may be the task's /tmp, which is open to all.
+	top, err := f.root.Stat(dir)
+	if err != nil {
+		return err
+	}
+	mode := made.Mode() // The archive's top may be the task's /tmp, which is open to all.
+	if !p.glob {
+		mode &^= withheld(top.Mode())
+	}
+	if err := f.root.Chmod(dir, mode); err != nil {
 		return err
 	}
 	if _, err := io.Copy(io.Discard, packed); err != nil { // Only the end of the read shows that the output is whole.

@@ -23,6 +23,8 @@ def save(name: str, packed: bool, to: Path, read: Callable[[Callable[[bytes], ob
     """read gives all of the output to the function that it is passed."""
     if packed and to.exists() and not (to.is_dir() and not any(to.iterdir())):
         raise InvalidArgument(f"to: {to} is there already, and {name} needs a new or empty folder")
+    if not packed and to.exists() and not to.is_file():
+        raise InvalidArgument(f"to: {to} is not a regular file, so it is not replaced")
     if not (packed or succeeded) and os.path.lexists(to):
         raise InvalidArgument(f"to: {to} is there already, and is not replaced by the file of a task that did not succeed")
     changed = [to.parent, *(folder.parent for folder in to.parents if not folder.exists())]
@@ -40,7 +42,9 @@ def save(name: str, packed: bool, to: Path, read: Callable[[Callable[[bytes], ob
             with draft.open("wb") as file:
                 read(file.write)
             if packed:
-                draft = _unpack(draft, Path(drafts, "folder"))
+                draft = _unpack(draft, Path(drafts, "folder"), whole=name.endswith("/"))
+            with suppress(FileNotFoundError):  # Its owner may have closed what is there to others.
+                draft.chmod(to.stat().st_mode & (0o3777 if packed else 0o777))
             for written in [draft, *(Path(top, each) for top, folders, files in os.walk(draft) for each in folders + files)]:
                 _sync(written)
             os.replace(draft, to)
@@ -72,7 +76,7 @@ def _sync(path: Path) -> None:
         os.close(opened)
 
 
-def _unpack(packed: Path, folder: Path) -> Path:
+def _unpack(packed: Path, folder: Path, *, whole: bool) -> Path:
     """A task may leave a link to anywhere. So each entry must be new, and directly in a folder that the archive itself has made."""
     folder.mkdir()
     with tarfile.TarFile(packed) as archive:
@@ -86,4 +90,8 @@ def _unpack(packed: Path, folder: Path) -> Path:
             entry.uid, entry.gid = 0, 0  # They count only if root unpacks it.
         archive.extraction_filter = lambda entry, _: entry  # The default of Python 3.14 would refuse links, and change modes.
         archive.extractall(folder)
+        for first in archive.getmembers()[:1] if whole else []:
+            top = int(first.pax_headers.get("SUBLET.top", "777"), 8)
+            withheld = (top >> 6 & 7) * 0o011 & ~top  # What the task's folder allowed only to its owner.
+            folder.chmod(folder.stat().st_mode & 0o3777 & ~withheld)
     return folder

@@ -1,6 +1,6 @@
-# Argo counted a kill as a step's own failure
+# Argo could count a kill as a step's own failure
 
-**Found by** the independent test of Kubernetes, with the manual's workflow.
+**Found by** the independent test of Kubernetes, as a lead. Argo's source bears it out, but no run has shown it.
 
 **Cause.** The manual gave `retryPolicy: OnError`. Argo says `Error` only if a pod has gone before it looks. If it sees the last status, `inferFailedReason` says `Failed` for any main container whose code is not 0, and reads no condition.
 

@@ -84,12 +84,13 @@ const (
 		"[80s, 0.4], [80100ms, 0.8], [83s, 0.8], [83100ms, 0.4], [110s, 0.4], [110100ms, 0.8], [113s, 0.8], [113100ms, 0.4]]"
 )
 
-// ruleTrial is one node with tasks of one core, whose memory is never what binds. Threads are not counted, so that
+// ruleTrial is one node with tasks of one core, whose memory is never what binds. By default threads are not counted, so that
 // containers run at just the speed that the rule sets.
 type ruleTrial struct {
 	load, faults             string
 	duration, warmup, length time.Duration // The last is each task's.
 	perHour                  string
+	threads                  int     // For each core of a task.
 	rule                     badRule // Nil is Sublet's own, with no overcommit.
 }
 
@@ -115,7 +116,7 @@ batch:
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.Sharing = terms
+	s.Sharing, s.Batch.ThreadsPerCore = terms, c.threads
 	o := Options{CPUs: 1}
 	if c.rule != nil {
 		o.Policy, o.Lending = "bad", func([]byte) planner.Policy { return &badAgent{rule: c.rule} }
@@ -257,6 +258,26 @@ func TestEachGuardCatchesARuleThatHoardsOrStalls(t *testing.T) {
 				r := c.play(t, terms)
 				if got := strings.Join(verdict(r), " "); got != want || r.Containers.Acknowledged == 0 {
 					t.Errorf("under %+v it broke %q, want %q: %+v, %+v", terms, got, want, r.Guards, r.Evidence)
+				}
+			}
+		})
+	}
+}
+
+// There containers run slower than a rule sets, so without overcommit a bad one may break further guards.
+func TestEachGuardCatchesItsRuleOnTheDefaultMachineToo(t *testing.T) {
+	for name, c := range badRules {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c.threads = 1
+			for terms, want := range map[grant.Sharing]string{grant.DefaultSharing: c.breaks, {}: c.plain} {
+				r := c.play(t, terms)
+				got := verdict(r)
+				if c.breaks != "" && terms != grant.DefaultSharing {
+					got = slices.DeleteFunc(got, func(guard string) bool { return !slices.Contains(strings.Fields(want), guard) })
+				}
+				if strings.Join(got, " ") != want || r.Containers.Acknowledged == 0 {
+					t.Errorf("under %+v it broke %q, want %q", terms, verdict(r), want)
 				}
 			}
 		})

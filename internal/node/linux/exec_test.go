@@ -131,7 +131,7 @@ func TestAnExecEndsWithItsContainerAndSharesItsLimits(t *testing.T) {
 		"over":   {func(id container.ID) { r.exec(id, execScript("cat /dev/zero >/dev/shm/big")) }, container.OverMemory},
 	} {
 		r.idle(id, inImage("", ""))
-		p := r.exec(id, execScript("echo; while :; do sleep 1000; done")) // On cgroup v1 the kernel kills one process, which may be the sleep.
+		p := r.exec(id, execScript("echo; sleep 1000; true"))
 		r.hearLine(p)
 		c.end(id)
 		if code, _ := r.finish(p); code != 137 {

@@ -62,8 +62,9 @@ func TestABrowserReachesARealFailuresOutputInTwoClicksAndSeesTheWorkGained(t *te
 	b.Click("Nightly")
 	b.AwaitText("#job h1", "failed")
 
-	c.expect(`$run -d -- sh -c 'while :; do :; done'`, `\d+`)
 	b.Click("Overview")
+	b.AwaitText("#answers", "core-hours") // Only work that ends after the first sample counts.
+	c.expect(`$run -d -- timeout 1 sh -c 'while :; do :; done'`, `\d+`)
 	b.Await(`[...document.querySelectorAll("#answers strong")].map(e => e.innerText.trim()).join("|")
 		.match(/^(<?0\.\d+ core-hours\|){2}(No|Rarely|Yes)[^|]*\|(No|Rarely|Yes)/)`)
 }

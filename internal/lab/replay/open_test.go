@@ -105,3 +105,8 @@ func TestARunOfLuckyReadingsDoesNotLetAHostilePlannerOverlend(t *testing.T) {
 	_, err := DrawSurge(52000260).Hostile().Run(t.Context(), Options{})
 	knownbug.Shows(t, "lucky-readings-overlend", "^overlent on jump-3 .* took allocations to 3 cores", err)
 }
+
+func TestTheKeepersLastTwoBatchesOfKillsDoNotJoin(t *testing.T) {
+	_, err := DrawSurge(54000218).Run(t.Context(), Options{})
+	knownbug.Shows(t, "keepers-last-kills-join", `^restore on spikes-3 at 176\.`, err)
+}

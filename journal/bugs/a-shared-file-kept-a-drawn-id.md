@@ -6,7 +6,7 @@
 
 **Cause.** The mount was given as it is, and a container's root may `chown` to any id of its range.
 
-**Fix.** The shared folders behind an image's mounts are idmapped: each id stands for itself, and the container's own range is left out. The kernel then refuses to store one of those ids.
+**A fix that was undone.** The shared folders behind an image's mounts were idmapped: each id stands for itself, and the container's own range is left out. The kernel then refuses to store one of those ids.
 So a container also has no rights to an old file whose id it happens to draw. The test's script exits 0.
 
 | Not chosen | Why |
@@ -15,8 +15,7 @@ So a container also has no rights to an old file whose id it happens to draw. Th
 | Have seccomp answer every `chown` with success | It can't tell a mount from the image, where entrypoints need a real one |
 | Map all of the range to the team | A map is one to one |
 
-**Cost.** Such a `chown`, and a new file of one of the image's other users, fail with `EOVERFLOW`. BusyBox's `tar` ignores that, but a program that checks reports it. A start with mounts makes one more user namespace.
+**Why it was undone.** The kernel's refusal is `EOVERFLOW`. The test of that fix found that `cp -p` and `cp -a` then exit 1 even for an image's plain user, since they overlook only `EPERM`.
+GNU `tar -x` as root exited 2, and after `su` no file could be made. Those are far more common than the bug, which is open again.
 
-**Still open.** A file system that can't be idmapped makes no check. Nor do those mounted inside a shared folder, if one of them can't. Two teams' names can still hash to one user.
-
-**Tests.** `TestATeamCanUseWhatItsImagesRootGaveToAnotherUser` and `TestNoFileInASharedFolderKeepsAnIDThatWasDrawnForOneContainer`. Their `chown` may now fail.
+**Tests.** `TestATeamCanUseWhatItsImagesRootGaveToAnotherUser` and `TestNoFileInASharedFolderKeepsAnIDThatWasDrawnForOneContainer` are expected to fail.

@@ -6,7 +6,6 @@ package idrange
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -71,12 +70,6 @@ func (r Range) Map(first, onNode int, others []int) Map {
 		}
 	}
 	return slices.DeleteFunc(m, func(e extent) bool { return e.count == 0 })
-}
-
-// Others returns the map in which each id stands for itself, and which lacks those of the range.
-func (r Range) Others() Map {
-	next := uint32(r) + size
-	return Map{{0, 0, uint32(r)}, {next, next, math.MaxUint32 - next}}
 }
 
 // OnNode returns the node's ids for some of the container's.

@@ -89,7 +89,6 @@ func (p *Plan) enterSources() error {
 		return err
 	}
 	return inOrder(
-		func() error { return p.barOwnIDs(shared) },
 		func() error { return os.Mkdir(root, 0o755) },
 		func() error { return os.Chdir(privateFolder) },
 		func() error { return node.showNode(root) },

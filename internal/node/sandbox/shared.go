@@ -3,8 +3,6 @@
 package sandbox
 
 import (
-	"errors"
-	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -71,28 +69,4 @@ func (p *Plan) shareAndHide(shared []graft) func() error {
 	return func() error {
 		return p.asUser(func() error { return inOrder(func() error { return p.attach(shared) }, p.hide) })
 	}
-}
-
-// barOwnIDs has the kernel refuse to give a file in the shared folders one of the ids that were drawn for this container. Its team
-// could not use such a file, and another team's container might draw that id.
-func (p *Plan) barOwnIDs(shared []graft) error {
-	if p.Namespace == nil || len(shared) == 0 {
-		return nil
-	}
-	others := p.Namespace.Range.Others()
-	namespace, err := p.ownUserNamespace(others, others)
-	if err != nil {
-		return err
-	}
-	defer namespace.Close()
-	attr := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_IDMAP, Userns_fd: uint64(namespace.Fd())}
-	for _, g := range shared {
-		err := unix.MountSetattr(g.tree, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &attr)
-		if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EPERM) { // One of its file systems can't be idmapped, as NFS, or is already.
-			_ = unix.MountSetattr(g.tree, "", unix.AT_EMPTY_PATH, &attr) // That may be the top one.
-		} else if err != nil {
-			return &fs.PathError{Op: "idmap", Path: g.at, Err: err}
-		}
-	}
-	return nil
 }

@@ -45,19 +45,14 @@ func (p *Plan) makeUserNamespace() (err error) {
 	if p.Namespace == nil {
 		return nil
 	}
-	p.userNamespace, err = p.ownUserNamespace(p.uidMap(), p.gidMap())
+	if err := mount("proc", "/proc", "proc", noPrivileges, ""); err != nil { // The node's would know a child by another PID.
+		return NodeFault(err)
+	}
+	p.userNamespace, err = newUserNamespace(p.Namespace.Range.Owner(), p.uidMap(), p.gidMap())
 	if err != nil {
 		return NodeFault(err)
 	}
 	return NodeFault(idmapFolder(commonFolder(p.Layers), p.userNamespace))
-}
-
-// ownUserNamespace makes one in the launcher, which counts against the container alone.
-func (p *Plan) ownUserNamespace(uids, gids idrange.Map) (*os.File, error) {
-	if err := mount("proc", "/proc", "proc", noPrivileges, ""); err != nil { // The node's would know a child by another PID.
-		return nil, err
-	}
-	return newUserNamespace(p.Namespace.Range.Owner(), uids, gids)
 }
 
 // newUserNamespace needs a thread that is locked.

@@ -20,6 +20,7 @@
 - [How the checker is built](checker.md)
 - [Checking 0.4.0 from outside](checking-0.4.0-from-outside.md)
 - [Checkpoints: one object for each attempt](checkpoints-one-object-for-each-attempt.md)
+- [Checks that had been loosened](checks-that-had-been-loosened.md)
 - [The client under delay and failure](client.md)
 - [Clones, rollbacks, pools and closures](clones-and-rollbacks.md)
 - [The wait after a cold start, and the longest lease](cold-starts.md)

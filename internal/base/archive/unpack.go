@@ -4,7 +4,6 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -42,6 +41,9 @@ type unpacker struct {
 	// parent is the last entry's folder. A root walks a whole path for each call, and most entries are beside the one before.
 	parent     *os.Root
 	parentName string
+	written    map[[2]uint64]bool // By device and inode.
+	hidden     map[string]string  // Where in the folder hiddenIn each skipped file is.
+	hiddenIn   string
 }
 
 // Unpack adds an archive's entries to a folder, in place of files that have their names. Nothing in the archive can lead it out of root.
@@ -58,14 +60,14 @@ func UnpackExcept(root *os.Root, from io.Reader, owner Owner, skip func(name str
 
 // unpack leaves in from whatever follows the archive.
 func unpack(root *os.Root, from *bufio.Reader, owner Owner, skip func(name string) bool) error {
-	u := &unpacker{root: root, owner: owner, buffer: make([]byte, bufferSize)}
+	u := &unpacker{root: root, owner: owner, buffer: make([]byte, bufferSize), written: map[[2]uint64]bool{}}
 	defer u.leave()
 	r := tar.NewReader(unending{from})
 	for {
 		chore.Yield()
 		h, err := r.Next()
 		if errors.Is(err, io.EOF) {
-			return u.finishFolders()
+			return errors.Join(u.dropHidden(), u.finishFolders())
 		} else if err != nil {
 			return err
 		}
@@ -80,7 +82,10 @@ func unpack(root *os.Root, from *bufio.Reader, owner Owner, skip func(name strin
 			continue
 		}
 		if skip(h.Name) {
-			continue
+			if h.Typeflag != tar.TypeReg && h.Typeflag != tar.TypeGNUSparse {
+				continue
+			}
+			h.Name = u.hide(h.Name)
 		}
 		if err := u.enter(path.Dir(h.Name)); err != nil {
 			return err
@@ -150,7 +155,7 @@ func (u *unpacker) create(name string, h *tar.Header, content io.Reader) error {
 	case h.Typeflag == tar.TypeSymlink:
 		return u.parent.Symlink(h.Linkname, name)
 	case h.Typeflag == tar.TypeLink, h.PAXRecords[linkKey] != "":
-		return u.root.Link(cmp.Or(h.Linkname, h.PAXRecords[linkKey]), h.Name)
+		return u.link(name, h)
 	case h.Typeflag != tar.TypeReg && h.Typeflag != tar.TypeGNUSparse:
 		return &fs.PathError{Op: "unpack", Path: h.Name, Err: errEntryType}
 	}
@@ -183,7 +188,11 @@ func (u *unpacker) writeFile(name string, h *tar.Header, content io.Reader) erro
 	if err == nil && (offset > 0 || h.PAXRecords[holesKey] != "") {
 		err = f.Truncate(offset + h.Size)
 	}
-	return errors.Join(err, f.Chmod(fs.FileMode(h.Mode).Perm()), f.Close())
+	info, unknown := f.Stat()
+	if unknown == nil {
+		u.written[inodeOf(info)] = true
+	}
+	return errors.Join(err, unknown, f.Chmod(fs.FileMode(h.Mode).Perm()), f.Close())
 }
 
 // finishFolders comes last, since filling a folder changes its time, and its mode may forbid that.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -92,7 +93,15 @@ func (t terminal) Read(b []byte) (int, error) {
 }
 
 // Close ends only the input, by typing Ctrl-D. The first may just end a line.
+//
+// It goes on typing that while the terminal is open. Each ends only one read, and the kernel turns those that are unread into zeros
+// when a program, such as a shell, begins to edit its own lines.
 func (t terminal) Close() error {
 	_, err := t.WriteString("\x04\x04")
+	go func() {
+		for failed := err; failed == nil; _, failed = t.WriteString("\x04") {
+			time.Sleep(time.Second)
+		}
+	}()
 	return err
 }

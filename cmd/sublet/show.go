@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -52,7 +53,7 @@ func (c *jobShowCmd) Run(ctx context.Context) error {
 	counts.Estimate = nil // It has a line of its own.
 	story := explain.Story{Headline: progress(counts), Facts: slices.Concat(
 		originFacts(job.GetName(), job), describe.Terms(job), describe.Spec(reply.GetSpec()), describe.Usage(job.GetUsage()))}
-	if err := printAttempts(story, job, reply.GetTasks(), reply.GetSuggestedMemoryBytes()); err != nil {
+	if err := printAttempts(os.Stdout, story, job, reply.GetTasks(), reply.GetSuggestedMemoryBytes()); err != nil {
 		return err
 	}
 	if reply.GetNext() != 0 {
@@ -110,7 +111,7 @@ func (c *taskShowCmd) Run(ctx context.Context) error {
 	if why := reply.GetWaitDetail(); why != "" {
 		story.Facts = append(story.Facts, explain.Fact{Label: "Why it waits", Text: why})
 	}
-	return printAttempts(story, nil, []*pb.TaskHistory{{Task: reply.GetTask(), Attempts: reply.GetAttempts()}}, reply.GetSuggestedMemoryBytes())
+	return printAttempts(os.Stdout, story, nil, []*pb.TaskHistory{{Task: reply.GetTask(), Attempts: reply.GetAttempts()}}, reply.GetSuggestedMemoryBytes())
 }
 
 func describeTask(ctx context.Context, remote *queueclient.Remote, id uint64) (*pb.DescribeTaskResponse, error) {
@@ -147,7 +148,7 @@ func originFacts(name string, s submission) []explain.Fact {
 }
 
 // printAttempts follows a story with a row for each attempt. With a job, each row names its task.
-func printAttempts(story explain.Story, job *pb.Job, tasks []*pb.TaskHistory, suggestedMemory int64) error {
+func printAttempts(out *os.File, story explain.Story, job *pb.Job, tasks []*pb.TaskHistory, suggestedMemory int64) error {
 	table, rows := terminal.NewTable(), 0
 	row := func(index, task any, cells ...any) {
 		if job != nil {
@@ -157,7 +158,7 @@ func printAttempts(story explain.Story, job *pb.Job, tasks []*pb.TaskHistory, su
 		rows++
 	}
 	row("INDEX", "TASK", "ATTEMPT", "NODE", "STARTED", "TOOK", "CPU", "SQUEEZED", "PEAK MEMORY", "END")
-	notes := terminal.NewTable()
+	notes, ports, listening := terminal.NewTable(), terminal.NewTable("INDEX", "PORT", "ADDRESS"), false
 	for _, history := range tasks {
 		task := history.GetTask()
 		for _, m := range history.GetAttempts() {
@@ -165,6 +166,11 @@ func printAttempts(story explain.Story, job *pb.Job, tasks []*pb.TaskHistory, su
 			row(describe.Index(job, task), task.GetId(), a.Number, cmp.Or(a.Node, "-"), queue.TimeOf(m.GetStartedAt()),
 				cmp.Or(a.Took, "-"), cmp.Or(a.CPU, "-"), cmp.Or(a.Squeezed, "-"), cmp.Or(a.PeakMemory, "-"), a.Outcome)
 			notes.Row(fmt.Sprint("Attempt ", a.Number), a.ID, a.Note)
+			addresses := m.GetLive().GetAddresses()
+			for _, name := range slices.Sorted(maps.Keys(addresses)) {
+				ports.Row(describe.Index(job, task), name, addresses[name])
+				listening = true
+			}
 		}
 		if state := queue.State(task.GetState()); job != nil && (state == queue.Queued || len(history.GetAttempts()) == 0) {
 			row(describe.Index(job, task), task.GetId(), "-", "-", "-", "-", "-", "-", "-", state)
@@ -176,14 +182,16 @@ func printAttempts(story explain.Story, job *pb.Job, tasks []*pb.TaskHistory, su
 	}
 	if rows > 1 && job == nil {
 		sections = append(sections, notes)
+	} else if listening {
+		sections = append(sections, ports)
 	}
 	if advice := describe.MemoryAdvice(suggestedMemory); advice != "" {
 		sections = append(sections, terminal.NewTable(advice))
 	}
-	if err := terminal.Story(os.Stdout, story); err != nil {
+	if err := terminal.Story(out, story); err != nil {
 		return err
 	}
-	return terminal.Sections(os.Stdout, sections...)
+	return terminal.Sections(out, sections...)
 }
 
 // explainAttempt explains a container from its task's attempts. Brokers know no owners, so only the scheduler can answer a submitter.

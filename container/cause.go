@@ -31,11 +31,14 @@ const (
 
 	// CauseHugePages is an OverMemory that may be only the doing of [Spec.HugePages]. The scheduler runs it again without that.
 	CauseHugePages
+
+	// CauseNeverBegan goes with any reason but FailedToStart: the container ended before its command began, so it has no output.
+	CauseNeverBegan
 )
 
 var causeNames = [...]string{
 	"unknown", "signal", "filled_disk", "slow_to_free", "stays_small", "might_fit_alone",
-	"missing_output", "unkeepable_output", "output_still_open", "queue_full", "input_abandoned", "huge_pages",
+	"missing_output", "unkeepable_output", "output_still_open", "queue_full", "input_abandoned", "huge_pages", "never_began",
 }
 
 func (c Cause) String() string { return name(causeNames[:], uint8(c)) }

@@ -19,6 +19,8 @@ func TestOnlyASuccessReplacesAnOlderResult(t *testing.T) {
 		{Reason: container.PastDeadline}:          {"0.stdout 0.stderr partial/0/model", true},
 		{Reason: container.Exited, ExitCode: 139}: {"0.stdout 0.stderr partial/0/model", true},
 		{Reason: container.Exited, ExitCode: 1}:   {"0.stdout 0.stderr 0/model", false},
+
+		{Reason: container.Stopped, Cause: container.CauseNeverBegan}: {"", true},
 	} {
 		dir, want := t.TempDir(), map[string]string{}
 		if err := os.Mkdir(dir+"/0", 0o700); err != nil {

@@ -114,7 +114,7 @@ func (r *jobReader) outcome() error {
 
 // hasRun is false too for a task that has ended with a container whose command never began.
 func hasRun(t *queue.Task) bool {
-	return t.Last != "" && (!t.State.Final() || t.End.Reason != container.FailedToStart)
+	return t.Last != "" && (!t.State.Final() || t.End.Reason != container.FailedToStart && t.End.Cause != container.CauseNeverBegan)
 }
 
 // unrun fails if any of the tasks will never have output.

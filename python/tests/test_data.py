@@ -6,6 +6,7 @@ import os
 import tarfile
 import tempfile
 import unittest
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -71,6 +72,9 @@ class Data(unittest.TestCase):
         self.assertEqual((cut.exception.data, Path("unsaved").exists()), (b"", False))
         with self.assertRaisesRegex(sublet.NotFound, "has not run"):
             _ = next(self.client.results(self.client.submit(["no-such-program"], **SMALL), check=False)).stdout
+        cancelled = replace(next(iter(self.client.tasks(killed))), end=sublet.End("stopped", 137, "", "never_began"))
+        with self.assertRaisesRegex(sublet.NotFound, "has not run"):
+            self.client.logs(cancelled)
 
     def test_no_archive_writes_through_a_link(self) -> None:
         packed, link = io.BytesIO(), tarfile.TarInfo("link")

@@ -165,6 +165,8 @@ const (
 	Cause_CAUSE_INPUT_ABANDONED Cause = 10
 	// Over memory: that may be only the doing of its spec's huge_pages. Run it again without.
 	Cause_CAUSE_HUGE_PAGES Cause = 11
+	// Any reason but a failed start: it ended before its command began, so it has no output.
+	Cause_CAUSE_NEVER_BEGAN Cause = 12
 )
 
 // Enum value maps for Cause.
@@ -182,6 +184,7 @@ var (
 		9:  "CAUSE_QUEUE_FULL",
 		10: "CAUSE_INPUT_ABANDONED",
 		11: "CAUSE_HUGE_PAGES",
+		12: "CAUSE_NEVER_BEGAN",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -196,6 +199,7 @@ var (
 		"CAUSE_QUEUE_FULL":        9,
 		"CAUSE_INPUT_ABANDONED":   10,
 		"CAUSE_HUGE_PAGES":        11,
+		"CAUSE_NEVER_BEGAN":       12,
 	}
 )
 
@@ -2138,7 +2142,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\fSTATE_INTENT\x10\x01\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x02\x12\x0f\n" +
 	"\vSTATE_ENDED\x10\x03\x12\x11\n" +
-	"\rSTATE_REFUSED\x10\x04*\xac\x02\n" +
+	"\rSTATE_REFUSED\x10\x04*\xc3\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCAUSE_SIGNAL\x10\x01\x12\x15\n" +
@@ -2152,7 +2156,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x10CAUSE_QUEUE_FULL\x10\t\x12\x19\n" +
 	"\x15CAUSE_INPUT_ABANDONED\x10\n" +
 	"\x12\x14\n" +
-	"\x10CAUSE_HUGE_PAGES\x10\v*\xe6\x02\n" +
+	"\x10CAUSE_HUGE_PAGES\x10\v\x12\x15\n" +
+	"\x11CAUSE_NEVER_BEGAN\x10\f*\xe6\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_EXITED\x10\x01\x12\x18\n" +

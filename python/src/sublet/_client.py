@@ -445,7 +445,7 @@ class Client:
 
     def _copy(self, task: Task, which: JSON, write: Callable[[bytes], object]) -> None:
         what = f"{which.get('file') or 'the output'} of task {task.index} of job {task.job}"
-        if not task.container or (task.done and task.end and task.end.reason == "failed_to_start"):
+        if not task.container or (task.done and task.end and (task.end.reason == "failed_to_start" or task.end.cause == "never_began")):
             raise NotFound(f"{what}: the task has not run, and is {task.state}")
 
         def read(offset: int) -> JSON:

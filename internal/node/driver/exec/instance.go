@@ -19,6 +19,7 @@ import (
 	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/internal/node/rundir"
+	"sublet.example/sublet/internal/node/sandbox"
 	"sublet.example/sublet/internal/node/scratch"
 )
 
@@ -36,6 +37,8 @@ type instance struct {
 	oom     *cgroup.OOMWatch
 	usage   func() container.Usage
 	unkept  error
+
+	unstarted bool // Its start failed or was killed, before the command was let go.
 }
 
 // list takes on a task that has not ended.
@@ -59,7 +62,7 @@ func (i *instance) Control() *control.Container { return i.Container }
 
 func (i *instance) Run() {
 	oom, err := i.start()
-	i.oom, i.start = oom, nil
+	i.oom, i.start, i.unstarted = oom, nil, err != nil
 	if err != nil {
 		i.fail(failedStart(err), err)
 	} else if oom != nil {
@@ -112,7 +115,11 @@ func (i *instance) Result() container.End {
 	if err := e.nodesFailure(); err != nil {
 		i.d.noteFailure(err, i.image)
 	}
-	return i.settle(e.decide())
+	end := e.decide()
+	if (i.unstarted || e.Failure != sandbox.NoFailure) && end.Reason != container.FailedToStart {
+		end.Cause = cmp.Or(end.Cause, container.CauseNeverBegan)
+	}
+	return i.settle(end)
 }
 
 // gather collects all the evidence of the task's end, and lets go of its network.

@@ -4,7 +4,7 @@
 
 **How it showed.** `grep` found a secret's value in a scheduler's folder, also after `secret delete`. So it would in any backup.
 
-**Fix.** The leader seals a value with AES-GCM, bound to its team and name, before it enters the log. The key is a file beside the scheduler's own private key, with which one could already copy the queue.
+**Tried, and undone.** The leader seals a value with AES-GCM, bound to its team and name, before it enters the log. The key is a file beside the scheduler's own private key, with which one could already copy the queue.
 It is on most replicas' disks before the secret is acknowledged. Each replica offers its keys to the others every 2 s. A key is named for its digest and never changes, so two leaders that each make one lose nothing.
 A task whose secret can't be opened waits and says why, since a failure would use up the queue while an operator looks for the file.
 
@@ -15,8 +15,17 @@ A task whose secret can't be opened waits and says why, since a failure would us
 | One derived from the certificate's key | That changes at each renewal, and differs between replicas |
 | A key for each value, destroyed with it | A backup's secrets would not open once they had been replaced |
 
-**Cost.** A backup needs the key's file too. Setting a secret takes one more call to the peers. Values stay plain while a scheduler of 0.4.0 may lead, and are then sealed.
+**Why it was undone.** The independent test of the fix lost confirmed secrets that 0.4.0 would have kept, which is worse than the bug.
 
-**Still open.** Those plain copies stay until the files are compacted. A spec's own variables, files and login are not encrypted.
+| How | Cause |
+| --- | --- |
+| Grow to three schedulers and lose the first, or replace each in turn, once `sublet schedulers` exits 0 | A replica copied the queue and voted before it had the key |
+| Restore the manual's backup on a new machine, or let a `--standby` there take over | The key was not in the folder. It appeared by itself after an upgrade, so no existing backup job knew of it |
+| Back up the key once | A `secret set` while it was away made a second key in silence, which later secrets used |
 
-**Tests.** `TestASecretCannotBeReadFromTheSchedulersFolder`, `TestANewSecretAndOneThatAnEarlierReleaseStoredRestSealed`, `TestASecretOutlivesItsLeaderAndItsTasksWaitWhileEveryKeyIsLost` and `TestATaskWaitsForItsSecretsKeyAndHoldsUpNoOther`.
+The wrong guess was that a key on most replicas is as safe as the queue. The first and third can be mended, but the second comes with any key that is made unasked and kept out of backups.
+Another try needs a key that the operator is known to hold, and a replica must have it before it votes.
+
+**Still open**, as `secrets-rest-unencrypted`. No release has stored a sealed value.
+
+**Test.** `TestASecretCannotBeReadFromTheSchedulersFolder`, which is expected to fail.

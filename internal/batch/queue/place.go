@@ -56,10 +56,7 @@ func (c *Core) giveBack(now mono.Time, t *task, node *session.Node) {
 
 // start asks a node for a container, or reserves room there until the task's group has all that it needs. The task's spec is held.
 func (c *Core) start(now mono.Time, t *task, node *session.Node) {
-	if t.try(); c.awaitKey(now, t) {
-		c.giveBack(now, t, node)
-		return
-	}
+	t.try()
 	spec := c.specToRun(t)
 	if node = c.nodeFor(now, t, spec, node); node == nil {
 		return

@@ -2,7 +2,6 @@ package queue
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"slices"
 	"unicode/utf8"
@@ -10,7 +9,6 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -20,110 +18,59 @@ const (
 	maxTeamSecrets = 256
 )
 
-// errSealed passes once the key is back, or the secret has been set again.
-var errSealed = errors.New("the scheduler lacks the key of a secret")
-
-// Keyring opens the sealed values of secrets. It must not wait.
-type Keyring interface {
-	// Open takes a [SecretName], and returns nil if it lacks the key.
-	Open(name string, sealed []byte) []byte
-}
-
-type secrets struct {
-	rows map[string]map[string]*pb.SecretRow // By team, and then by name.
-	keys Keyring                             // Nil until SetKeyring.
-}
-
-// SecretName is unique in a queue, since a name holds no space.
-func SecretName(s *pb.Secret) string { return s.GetName() + " " + s.GetTeam() }
-
-// DeletesSecret reports whether a row has no value.
-func DeletesSecret(row *pb.SecretRow) bool { return len(row.GetValue())+len(row.GetSealed()) == 0 }
-
-// SetKeyring comes before the Core leads.
-func (c *Core) SetKeyring(keys Keyring) { c.secrets.keys = keys }
+// secrets is by team, and then by name.
+type secrets map[string]map[string]*pb.SecretRow
 
 // SetSecret adds or replaces a secret, or deletes it if the row has no value. It reports whether there was one.
 func (c *Core) SetSecret(row *pb.SecretRow) (had bool, _ error) {
-	team := c.secrets.rows[row.GetSecret().GetTeam()]
+	team := c.secrets[row.GetSecret().GetTeam()]
 	had = team[row.GetSecret().GetName()] != nil
-	if !had && !DeletesSecret(row) && len(team) >= maxTeamSecrets {
+	if !had && len(row.GetValue()) > 0 && len(team) >= maxTeamSecrets {
 		return false, badField("name", "is new, and a team has at most %d secrets", maxTeamSecrets)
 	}
 	c.ReplaySecrets(row)
-	c.unsaved.Secrets, c.weight = append(c.unsaved.Secrets, row), c.weight+rowWeight+grant.Bytes(len(row.GetValue())+len(row.GetSealed()))
+	c.unsaved.Secrets, c.weight = append(c.unsaved.Secrets, row), c.weight+rowWeight+grant.Bytes(len(row.GetValue()))
 	return had, nil
 }
 
 // ReplaySecrets is [Core.Replay] for secrets.
 func (c *Core) ReplaySecrets(rows ...*pb.SecretRow) {
-	s := &c.secrets
-	if s.rows == nil {
-		s.rows = map[string]map[string]*pb.SecretRow{}
+	if c.secrets == nil {
+		c.secrets = secrets{}
 	}
 	for _, row := range rows {
 		team, name := row.GetSecret().GetTeam(), row.GetSecret().GetName()
 		switch {
-		case DeletesSecret(row):
-			delete(s.rows[team], name)
-		case s.rows[team] == nil:
-			s.rows[team] = map[string]*pb.SecretRow{name: row}
+		case len(row.GetValue()) == 0:
+			delete(c.secrets[team], name)
+		case c.secrets[team] == nil:
+			c.secrets[team] = map[string]*pb.SecretRow{name: row}
 		default:
-			s.rows[team][name] = row
+			c.secrets[team][name] = row
 		}
 	}
 }
 
-// SecretRows returns those of all teams, as they are stored, in any order. The caller must not change them.
-func (c *Core) SecretRows() (rows []*pb.SecretRow) {
-	for _, team := range c.secrets.rows {
-		rows = slices.AppendSeq(rows, maps.Values(team))
-	}
-	return rows
-}
-
 // Secrets lists a team's, by name.
 func (c *Core) Secrets(team string) []*pb.Secret {
-	rows := c.secrets.rows[team]
-	return apipb.Each(slices.Sorted(maps.Keys(rows)), func(name string) *pb.Secret { return rows[name].GetSecret() })
+	return apipb.Each(slices.Sorted(maps.Keys(c.secrets[team])), func(name string) *pb.Secret { return c.secrets[team][name].GetSecret() })
 }
 
-// CheckSecrets fails if a task of a team would fail for one of some secrets.
+// CheckSecrets fails if a task of a team could not be given one of some secrets now.
 func (c *Core) CheckSecrets(team string, refs []container.SecretRef) error {
 	for _, ref := range refs {
-		if _, err := c.secrets.value(team, ref); err != nil && !errors.Is(err, errSealed) {
+		if _, err := c.secrets.value(team, ref); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// awaitKey has a task wait, and reports true, if one of its secrets can't be opened. Its spec is held.
-func (c *Core) awaitKey(now mono.Time, t *task) bool {
-	t.lacksKey = slices.ContainsFunc(c.specOf(t).Secrets, func(ref container.SecretRef) bool {
-		_, err := c.secrets.value(t.job.teamName(), ref)
-		return errors.Is(err, errSealed)
-	})
-	if t.lacksKey {
-		c.dropSpec(t)
-		c.backOff(t, now.Add(lookAgain))
-	}
-	return t.lacksKey
-}
-
-const explainSealed = "the scheduler lacks the key that one of its secrets was encrypted with. Set its secrets again, or have the key's file put back in the scheduler's --secret-keys"
-
 func (s secrets) value(team string, ref container.SecretRef) ([]byte, error) {
-	row := s.rows[team][ref.Name]
-	value := row.GetValue()
-	if len(row.GetSealed()) > 0 && s.keys != nil {
-		value = s.keys.Open(SecretName(row.GetSecret()), row.GetSealed())
-	}
+	value := s[team][ref.Name].GetValue()
 	switch {
-	case row == nil:
-		return nil, badField("secrets", "team %s has no secret %s", team, ref.Name)
 	case len(value) == 0:
-		return nil, errSealed
+		return nil, badField("secrets", "team %s has no secret %s", team, ref.Name)
 	case ref.Env != "" && (!utf8.Valid(value) || slices.Contains(value, 0)):
 		return nil, badField("secrets", "%s is not UTF-8 text, so a task can have it only as a file", ref.Name)
 	}
@@ -132,10 +79,8 @@ func (s secrets) value(team string, ref container.SecretRef) ([]byte, error) {
 
 // resolve returns a spec with its secrets' values. If one can't be had, it has none of them, and the node fails its start.
 func (s secrets) resolve(team string, spec *container.Spec) *container.Spec {
-	values := map[string][]byte{}
 	lacking := slices.DeleteFunc(slices.Clone(spec.Secrets), func(ref container.SecretRef) bool {
-		var err error
-		values[ref.Name], err = s.value(team, ref)
+		_, err := s.value(team, ref)
 		return err == nil
 	})
 	if len(lacking) > 0 {
@@ -143,7 +88,7 @@ func (s secrets) resolve(team string, spec *container.Spec) *container.Spec {
 		doomed.Secrets = lacking
 		return &doomed
 	}
-	return withSecrets(spec, func(name string) []byte { return values[name] })
+	return withSecrets(spec, func(name string) []byte { return s[team][name].GetValue() })
 }
 
 func withSecrets(spec *container.Spec, value func(name string) []byte) *container.Spec {

@@ -138,7 +138,6 @@ type tries struct {
 	selector     grant.Labels // Its spec's. It is learned when another node is first offered.
 	requests     uint32       // Made by this Core.
 	refusers     *refusers    // The nodes that don't allow its image or user, unless its job has them.
-	lacksKey     bool         // See awaitKey.
 	startUnsaved bool         // See starts.
 	started      bool         // Some container of it was acknowledged.
 }

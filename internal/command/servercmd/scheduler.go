@@ -30,7 +30,6 @@ type schedulerCmd struct {
 	Metrics string `default:"127.0.0.1:7419" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz; off loopback, to viewers over TLS (default: ${default})."`
 	Standby bool   `help:"Without --replicas: wait until --data is free and the pool's scheduler is dead, then take over."`
 
-	SecretKeys string `placeholder:"DIR" help:"Where to keep the keys that encrypt secrets, apart from --data and its backups. The default is --certs."`
 	InputQuota string `default:"512Gi" placeholder:"SIZE" help:"The most that one team's inputs may take of the store (default: ${default})."`
 
 	Replicas []raftlog.Peer `placeholder:"NAME=HOST:PORT" help:"The pool's three or five schedulers, this one included, which each keep a copy of the queue. Without it there is one copy."`
@@ -49,11 +48,10 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return badInput(fmt.Errorf("--input-quota: %q must be a size above zero, such as 512Gi", c.InputQuota))
 	}
 	options := server.Options{
+		InputQuota:  quota,
 		Dir:         c.Data,
 		Client:      client.Options{Pool: c.Pool, Brokers: c.Brokers, TLS: credentials.ClientTLS(), Standby: c.Standby},
 		Credentials: credentials,
-		SecretKeys:  cmp.Or(c.SecretKeys, c.Certs.Certs),
-		InputQuota:  quota,
 		Replicas:    c.Replicas,
 		Name:        cmp.Or(c.Name, credentials.Identity().Name),
 		Zone:        c.Zone,

@@ -103,13 +103,6 @@ func (s dataService) changeSecret(ctx context.Context, named, name string, value
 		return false, fmt.Errorf("a secret %w: upgrade %s first", errNeedsUpgrade, older)
 	}
 	row := &pb.SecretRow{Value: value, Secret: &pb.Secret{Team: team, Name: name, SetBy: OwnerOf(callerOf(ctx)), SetAt: timestamppb.Now()}}
-	if len(value) > 0 {
-		seal, err := t.sealer(ctx)
-		if err != nil {
-			return false, err
-		}
-		row = seal(row)
-	}
 	var refusal error
 	err = t.durably(ctx, func(mono.Time) { had, refusal = t.core.SetSecret(row) })
 	return had, cmp.Or(err, refusal)

@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,7 +25,6 @@ import (
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/chunks"
-	"sublet.example/sublet/internal/batch/keyring"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/internal/batch/upstream"
@@ -45,8 +43,6 @@ var ErrStandby = errors.New("this scheduler is a standby, or is starting or stop
 // Options sets up a Scheduler.
 type Options struct {
 	Dir string // Holds this scheduler's copy of the queue.
-	// SecretKeys is the folder of the keys that encrypt secrets. The default is one beside Dir.
-	SecretKeys string
 	// Client's Observer and Logger are replaced by those below. Its Standby is for a lone scheduler, which then
 	// also waits for its folder to be free.
 	Client client.Options
@@ -96,7 +92,6 @@ type Scheduler struct {
 	submitting *semaphore.Weighted
 	live       *liveUsage
 	tickets    tickets
-	keyring    *keyring.Ring
 	paused     atomic.Bool
 	gap        atomic.Bool // It has found its queue behind the ledger.
 	contact    upstream.Contact
@@ -120,8 +115,6 @@ func New(o Options) (*Scheduler, error) {
 	}
 	s := &Scheduler{options: o, diskSpace: diskSpace, submitting: semaphore.NewWeighted(int64(maxSubmitting))}
 	s.options.Client.Learned = s.contact.Brokers
-	s.keyring = keyring.New(filepath.Clean(cmp.Or(o.SecretKeys, filepath.Clean(o.Dir)+"-keys")))
-	_ = s.keyring.Load() // keepKeys logs its error.
 	s.live = newLiveUsage(s.operators())
 	s.outputs = upstream.Present(s, &s.options.Client, client.NewBrokers)
 	s.execs = upstream.Present(s, &s.options.Client, client.NewExecs)
@@ -207,7 +200,6 @@ func (s *Scheduler) Run(ctx context.Context) error {
 			return nil
 		}
 	})
-	g.Go(func() error { s.keepKeys(running); return nil })
 	if s.options.Listener != nil {
 		g.Go(func() error { return s.serve(running) })
 		g.Go(func() error { s.followRevoked(running); return nil })

@@ -52,7 +52,6 @@ func (s *Scheduler) serve(ctx context.Context) error {
 	handler.Handle(upstream.ExecPath, upstream.PassExec(s.execs, s.mayExec, options))
 	handler.Handle(upstream.InputPath, upstream.PassInput(s.inputs, s.mayWriteInput, options))
 	handler.Handle(copyPath, s.replica)
-	handler.HandleFunc(http.MethodPost+" "+keysPath, s.takeKeys)
 	server := &http.Server{
 		Handler: http.NewCrossOriginProtection().Handler(s.authorize(handler)), MaxHeaderBytes: 64 << 10, WriteTimeout: 2 * maxWait,
 		ReadTimeout: 2 * maxWait, IdleTimeout: 2 * time.Minute,
@@ -92,7 +91,7 @@ func (s *Scheduler) allows(who pki.Identity, path string) bool {
 		if who.Role == pki.Viewer {
 			return true
 		}
-	case copyPath, keysPath:
+	case copyPath:
 		return who.HasPool(s.options.Client.Pool)
 	}
 	return who.Role == pki.Operator || who.Role == pki.Submitter || who.HasPool(s.options.Client.Pool)

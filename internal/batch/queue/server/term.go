@@ -84,7 +84,6 @@ func (s *Scheduler) newTerm(number uint64, core *queue.Core, head *pb.Head) (*te
 	}
 	t.ctx, t.end = context.WithCancelCause(context.Background())
 	t.ids.set(mono.Now(), time.Now(), core.NextID())
-	core.SetKeyring(s.keyring)
 	core.SetClock(mono.Now(), time.Now())
 	core.Lead(mono.Now(), t.born, head.GetSequence())
 	if s.replica.origin.copied.Load() {
@@ -113,7 +112,6 @@ func (t *term) run(ctx context.Context) error {
 	parts.Go(func() { t.end(t.keepReviving()) })
 	parts.Go(func() { t.end(t.watchLead()) })
 	parts.Go(t.followTeams)
-	parts.Go(t.tendSecrets)
 	parts.Go(func() { t.collector.Run(t.ctx) })
 	parts.Go(t.keepReclaiming)
 	parts.Go(func() { t.chunks.KeepSweeping(t.ctx, t.options.Logger) })

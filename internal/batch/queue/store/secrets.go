@@ -11,8 +11,8 @@ import (
 
 func applySecrets(w *write, rows []*pb.SecretRow) {
 	for _, row := range rows {
-		key := append(secretTable.at(0), queue.SecretName(row.GetSecret())...)
-		if queue.DeletesSecret(row) {
+		key := append(secretTable.at(0), row.GetSecret().GetName()+" "+row.GetSecret().GetTeam()...) // A name holds no space.
+		if len(row.GetValue()) == 0 {
 			w.delete(key)
 		} else {
 			w.put(key, row)

@@ -1269,12 +1269,9 @@ func (x *Teams) GetPolicyVersion() uint64 {
 
 // A secret. One with no value is deleted.
 type SecretRow struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Secret *Secret                `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
-	// In plain. It is written only while the queue is of format 2.
-	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	// In place of value: that, encrypted with a key that is not in the queue.
-	Sealed        []byte `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Secret        *Secret                `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1319,13 +1316,6 @@ func (x *SecretRow) GetSecret() *Secret {
 func (x *SecretRow) GetValue() []byte {
 	if x != nil {
 		return x.Value
-	}
-	return nil
-}
-
-func (x *SecretRow) GetSealed() []byte {
-	if x != nil {
-		return x.Sealed
 	}
 	return nil
 }
@@ -2198,11 +2188,10 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x05Teams\x12%\n" +
 	"\x05teams\x18\x01 \x03(\v2\x0f.sublet.v1.TeamR\x05teams\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12%\n" +
-	"\x0epolicy_version\x18\x03 \x01(\x04R\rpolicyVersion\"s\n" +
+	"\x0epolicy_version\x18\x03 \x01(\x04R\rpolicyVersion\"[\n" +
 	"\tSecretRow\x123\n" +
 	"\x06secret\x18\x01 \x01(\v2\x1b.sublet.scheduler.v1.SecretR\x06secret\x12\x19\n" +
-	"\x05value\x18\x02 \x01(\fB\x03\x80\x01\x01R\x05value\x12\x16\n" +
-	"\x06sealed\x18\x03 \x01(\fR\x06sealed\"\xd8\x01\n" +
+	"\x05value\x18\x02 \x01(\fB\x03\x80\x01\x01R\x05value\"\xd8\x01\n" +
 	"\bProgress\x12\x1b\n" +
 	"\tnext_task\x18\x01 \x01(\x04R\bnextTask\x12\x1c\n" +
 	"\tsubmitted\x18\x02 \x01(\x04R\tsubmitted\x12\x1f\n" +

@@ -3,7 +3,9 @@
 import sys
 import threading
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import asdict, dataclass
 from functools import partial
+from operator import methodcaller
 
 import sublet
 
@@ -12,11 +14,22 @@ shelves = {"notes": notes}
 rate = 1
 model = ""
 locks: list[object] = []
+UNSET = object()
 
 
+class Settings:
+    scale = 1
+
+    def unset(self, value: object) -> bool:
+        return value is UNSET
+
+
+@dataclass
 class Item:
-    def __init__(self, count: int) -> None:
-        self.count = count
+    count: int
+
+    def unset(self, value: object = UNSET) -> bool:
+        return value is UNSET and Settings().unset(value)
 
     def last_note(self) -> list[int]:
         return notes[-1:]
@@ -32,12 +45,12 @@ def note(item: Item) -> list[int]:
 
 def load(name: str) -> None:
     global model
-    model = name
+    model, Settings.scale = name, 10
     locks.append(threading.Lock())
 
 
-def loaded() -> tuple[str, int]:
-    return model, len(locks)
+def loaded() -> tuple[str, int, int]:
+    return model, len(locks), Settings.scale
 
 
 if __name__ == "__main__":
@@ -45,6 +58,8 @@ if __name__ == "__main__":
     with kind(2, initializer=load, initargs=("small",)) as pool:
         print("a function and a method share", list(pool.map(note, map(Item, range(4)))), pool.submit(note, Item(9)).result())
         print("the initializer has set", pool.submit(loaded).result())
+        print("a default is the global", pool.submit(methodcaller("unset"), Item(1)).result())
+        print("a dataclass has fields", pool.submit(asdict, Item(1)).result())
         made = pool.submit(Item, 3).result()
     rate = 10
     print("the class is still ours", made.price(), Item(2).price())

@@ -19,7 +19,6 @@ from typing import Any
 
 from . import _worker
 from ._errors import CallFailed, RemoteTraceback
-from ._pickles import load_result
 
 _SHORTEST, _USUAL, _LONGEST = 0.25, 2.0, 30.0
 """The seconds of work in a task. The shortest is much its start, the usual hardly, and a kill would lose too much of a longer one."""
@@ -49,6 +48,8 @@ class Function:
     pickled: bytes
     pace: Pace
     chunksize: int | None
+    source: object
+    """The map or submit that it is of."""
 
 
 @dataclass(eq=False, slots=True)
@@ -72,6 +73,8 @@ class Call:
             self.future.set_exception(error)
 
     def settle(self, outcome: _worker.Outcome) -> None:
+        from ._pickles import load_result
+
         pickled, traceback, _ = outcome
         try:
             value = load_result(pickled)
@@ -137,7 +140,7 @@ def take_batch(waiting: deque[Call], seconds: float, shared: bytes) -> Batch:
         call = waiting[0]
         size = batch.size + len(call.arguments) + (0 if call.function.pickled is sent else len(call.function.pickled))
         most, left = min(most, call.most), left - call.function.pace.each()
-        belongs = call.function is first if first.chunksize else left > 0 and not call.function.chunksize
+        belongs = call.function.source is first.source if first.chunksize else left > 0 and not call.function.chunksize
         if batch.calls and not (belongs and size <= SMALL and len(batch.calls) < most):
             break
         if waiting.popleft().start():

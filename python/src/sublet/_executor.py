@@ -18,8 +18,7 @@ from ._calls import Call, Function, Pace
 from ._client import Client
 from ._dispatcher import Dispatcher
 from ._errors import InvalidArgument
-from ._pickles import dumps
-from ._worker import Globals
+from ._worker import ById
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
@@ -51,7 +50,9 @@ class Executor(concurrent.futures.Executor):
             if name in _OF_A_WHOLE_JOB or name not in inspect.signature(Client.submit).parameters:
                 raise InvalidArgument(f"{name}: is not an option of an Executor")
         _check_count("max_workers", max_workers)
-        setup = b"" if initializer is None else dumps(partial(initializer, *initargs))[0]
+        from . import _pickles  # Only an Executor needs cloudpickle, which is slow to import.
+
+        setup, self._initial = (b"", {}) if initializer is None else _pickles.of_initializer(partial(initializer, *initargs))
         self._own = ExitStack()
         client = client or self._own.enter_context(Client())
         self._dispatcher = Dispatcher(client, max_workers or 1000, python, setup, {"name": "executor"} | options)
@@ -80,12 +81,14 @@ class Executor(concurrent.futures.Executor):
             chunk.function({})  # If it can't be pickled, that is said once, and now.
             return chunk.map(fn, *iterables, timeout=timeout, **more)
 
-    def _function(self, fn: Callable[..., object], chunksize: int | None, used: Globals) -> Function:
-        pickled, last = dumps((fn, used))[0], self._last
+    def _function(self, fn: Callable[..., object], chunksize: int | None, definitions: ById, source: object) -> Function:
+        from ._pickles import of_function
+
+        pickled, last = of_function(fn, definitions, self._initial), self._last
         self._last = pickled = last if pickled == last else pickled  # A run of calls shares one copy.
         while isinstance(fn, partial):
             fn = fn.func
-        return Function(pickled, self._paces[getattr(fn, "__code__", None) or getattr(fn, "__qualname__", type(fn))], chunksize)
+        return Function(pickled, self._paces[getattr(fn, "__code__", None) or getattr(fn, "__qualname__", type(fn))], chunksize, source)
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """Takes no more calls. If the wait is interrupted, as by Ctrl-C, the tasks are cancelled."""
@@ -111,24 +114,26 @@ class Executor(concurrent.futures.Executor):
 class _Chunk(concurrent.futures.Executor):
     """Pickles calls of one function, and hands them on so many at a time. It lends an Executor the standard map."""
 
-    def __init__(self, pickle: Callable[[Globals], Function], add: Callable[[list[Call]], None], size: int) -> None:
+    def __init__(self, pickle: Callable[[ById, object], Function], add: Callable[[list[Call]], None], size: int) -> None:
         self._pickle, self._add, self._size = pickle, add, size
         self._held: list[Call] = []
         self._function: Function | None = None
-        self._used: Globals = {}
+        self._definitions: ById = {}
 
-    def function(self, used: Globals) -> Function:
-        """Its pickle also has the globals that the arguments' code uses, so that those which refer to each other still do."""
-        if self._function is None or any(key not in self._used or self._used[key] is not value for key, value in used.items()):
-            self._function = self._pickle(self._used | used)
-            self._used |= used
+    def function(self, needed: ById) -> Function:
+        """Its pickle also has the functions and classes that the arguments need. Classes stay, since they tend to come again."""
+        if self._function is None or not needed.keys() <= self._definitions.keys():
+            definitions = {key: value for key, value in self._definitions.items() if isinstance(value, type)} | needed
+            self._function, self._definitions = self._pickle(definitions, self), definitions
         return self._function
 
     def submit(self, fn: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) -> Future[_T]:
+        from ._pickles import of_arguments
+
         future: Future[_T] = Future()
         try:
-            arguments, used = dumps((args, kwargs))
-            self._held.append(Call(future, self.function(used), arguments))
+            arguments, needed = of_arguments((args, kwargs))
+            self._held.append(Call(future, self.function(needed), arguments))
         except Exception as error:  # noqa: BLE001 - The future raises it.
             future.set_exception(error)
         if len(self._held) >= self._size:

@@ -1,51 +1,82 @@
-"""Keeps a script's globals and classes one thing, though cloudpickle makes a copy of them for each pickle."""
+"""Keeps a script's globals and classes one thing, though cloudpickle makes a copy of them for each pickle.
 
+So each travels in one pickle only. The arguments' pickle refers to the function's, and that to the initializer's.
+"""
+
+import dataclasses
 import io
 import pickle
 import sys
 import weakref
-from collections.abc import Callable
-from functools import cache
 from types import FunctionType
 from typing import Any
 
-from ._worker import OF_MODULE, Globals
+import cloudpickle
+
+from ._worker import OF_MODULE, ById, defined
 
 _sent: weakref.WeakSet[type] = weakref.WeakSet()
 """The classes that have gone by value."""
 
 
-def dumps(value: object) -> tuple[bytes, Globals]:
-    """Also returns the globals that the functions in value refer to, if those go by value."""
-    stream = io.BytesIO()
-    pickler = _pickler()(stream)
-    pickler.used = {}
-    pickler.dump(value)
-    return stream.getvalue(), pickler.used
+class _Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
+    def __init__(self) -> None:
+        self._stream = io.BytesIO()
+        self.met: ById = {}
+        super().__init__(self._stream)
 
+    def dumps(self, value: object) -> bytes:
+        self.dump(value)
+        return self._stream.getvalue()
 
-@cache
-def _pickler() -> Callable[[io.BytesIO], Any]:
-    import cloudpickle  # Only an Executor needs it, and it is slow to import.
-
-    class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
-        used: Globals
-
-        def reducer_override(self, value: object) -> object:
-            reduced = super().reducer_override(value)
-            if reduced is NotImplemented:
-                return reduced
-            if isinstance(value, type):
-                _sent.add(value)
-            elif isinstance(value, FunctionType):
-                module = value.__globals__.get("__name__", "")
-                if value.__globals__ is getattr(sys.modules.get(module), "__dict__", None):
-                    _, (_, namespace, *_), (_, slots), *_ = reduced
-                    namespace[OF_MODULE] = module
-                    self.used.update(((module, name), held) for name, held in slots["__globals__"].items())
+    def reducer_override(self, value: Any) -> object:
+        if type(value).__module__ == "dataclasses" and type(value).__name__ == "_FIELD_BASE":
+            return getattr, (dataclasses, value.name)  # With a copy of it, as before cloudpickle 3, a dataclass has no fields.
+        reduced = super().reducer_override(value)
+        if reduced is NotImplemented or getattr(value, "__module__", None) == "builtins":
             return reduced
+        self.met[id(value)] = value
+        return self.by_value(value, reduced)
 
-    return Pickler
+    def by_value(self, value: type | FunctionType, reduced: Any) -> object:
+        if isinstance(value, type):
+            _sent.add(value)
+        elif value.__globals__ is getattr(sys.modules.get(module := value.__globals__.get("__name__", "")), "__dict__", None):
+            _, (_, namespace, *_), (_, slots), *_ = reduced
+            namespace[OF_MODULE] = module
+            self.met.update((id(held), held) for held in slots["__globals__"].values())
+        return reduced
+
+
+class _OfArguments(_Pickler):
+    def by_value(self, value: type | FunctionType, reduced: Any) -> object:
+        return defined, (id(value),)
+
+
+class _AfterInitializer(_Pickler):
+    def __init__(self, initial: ById) -> None:
+        self._initial = initial
+        super().__init__()
+
+    def persistent_id(self, value: object) -> int | None:
+        return id(value) if id(value) in self._initial else None
+
+
+def of_initializer(call: object) -> tuple[bytes, ById]:
+    """Also returns the code and globals that it takes along."""
+    pickler = _Pickler()
+    pickler.dump(call)
+    return pickler.dumps(dict(pickler.met)), pickler.met
+
+
+def of_function(function: object, definitions: ById, initial: ById) -> bytes:
+    return (_AfterInitializer(initial) if initial else _Pickler()).dumps((function, definitions))
+
+
+def of_arguments(arguments: object) -> tuple[bytes, ById]:
+    """Also returns the functions and classes that must go with the function."""
+    pickler = _OfArguments()
+    return pickler.dumps(arguments), pickler.met
 
 
 class _Results(pickle.Unpickler):

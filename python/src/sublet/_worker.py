@@ -1,13 +1,11 @@
 """What an Executor's task runs: some calls, in order. Its node needs only Python, since this travels in a zip file with cloudpickle."""
 
-import hashlib
 import io
 import os
 import pickle
 import sys
 import time
 import traceback
-from types import FunctionType
 from typing import Any
 
 FOLDER = "/tmp/.sublet"
@@ -21,66 +19,54 @@ RAISED = 75
 Outcome = tuple[bytes, str, float]
 """A pickled result or exception; the traceback, if it is the latter; and the call's seconds."""
 
-Globals = dict[tuple[str, str], object]
-"""Values, by their module and their name there."""
+ById = dict[int, object]
+"""Objects, by their id in the caller."""
 OF_MODULE = "__sublet_module__"
 """A name in the globals of a function that goes by value, if they are a module's. It says which."""
 
 
-class _Scope:
-    """One copy of the caller's globals, for all that is loaded through it."""
-
-    def __init__(self) -> None:
-        self._modules: dict[str, dict[str, object]] = {}
-
-    def load(self, pickled: bytes) -> Any:
-        return _Unpickler(pickled, self).load()
-
-    def share(self, names: dict[str, Any]) -> dict[str, object]:
-        return self._modules.setdefault(names[OF_MODULE], names) if OF_MODULE in names else names
-
-    def get(self) -> Globals:
-        return {(module, name): value for module, names in self._modules.items() for name, value in names.items()}
-
-    def set(self, values: Globals) -> None:
-        for (module, name), value in values.items():
-            self._modules.setdefault(module, {})[name] = value
+def defined(key: int) -> object:
+    """Stands for a function or class in a pickle of arguments. _Unpickler has the real one."""
+    raise NotImplementedError(key)
 
 
 class _Unpickler(pickle.Unpickler):
-    def __init__(self, pickled: bytes, scope: _Scope) -> None:
+    def __init__(self, pickled: bytes, modules: dict[str, dict[str, Any]], earlier: ById) -> None:
         super().__init__(io.BytesIO(pickled))
-        self._scope = scope
+        self._modules, self._earlier = modules, earlier
+
+    def persistent_load(self, key: int) -> object:
+        return self._earlier[key]
 
     def find_class(self, module: str, name: str) -> Any:
-        found, share = super().find_class(module, name), self._scope.share
+        if module.endswith("sublet._worker") and name == defined.__name__:
+            return self._earlier.__getitem__
+        found, modules = super().find_class(module, name), self._modules
         if module.startswith("cloudpickle.") and name == "_make_function":
-            return lambda code, names, *rest: found(code, share(names), *rest)
+            return lambda code, names, *rest: found(
+                code, modules.setdefault(names[OF_MODULE], names) if OF_MODULE in names else names, *rest
+            )
         return found
 
 
-def _initialize(initializer: bytes) -> Globals:
-    """Runs it, and returns the globals that it set or changed."""
-    scope = _Scope()
-    call = scope.load(initializer)
-    before = {key: (value, _look(value)) for key, value in scope.get().items()}
-    call()
-    return {
-        key: value
-        for key, value in scope.get().items()
-        if key not in before or value is not before[key][0] or _look(value) != before[key][1]
-    }
+class _Initialized:
+    """What a task's calls share: the globals, functions and classes of its initializer, as that left them."""
 
+    def __init__(self, initializer: bytes) -> None:
+        self._modules: dict[str, dict[str, Any]] = {}
+        self._objects: ById = {}
+        if initializer:
+            unpickler = _Unpickler(initializer, self._modules, {})
+            call, self._objects = unpickler.load(), unpickler.load()
+            call()
+        self._left = [(names, dict(names)) for names in self._modules.values()]
 
-def _look(value: object) -> bytes | None:
-    import cloudpickle
-
-    if isinstance(value, FunctionType):  # Its pickle has its globals, which are looked at themselves.
-        return b""
-    try:
-        return hashlib.sha256(cloudpickle.dumps(value)).digest()
-    except Exception:  # noqa: BLE001 - It came in a pickle, so it has changed.
-        return None
+    def load(self, function: bytes) -> tuple[Any, ById]:
+        """Makes all else anew, since a call may change it."""
+        call, definitions = _Unpickler(function, dict(self._modules), self._objects).load()
+        for names, left in self._left:
+            names.update(left)
+        return call, definitions
 
 
 def _failure(error: BaseException) -> tuple[bytes, str]:
@@ -108,7 +94,7 @@ def main() -> int:
                 raise RuntimeError(f"the caller runs Python {version[0]}.{version[1]}, and the task {sys.version.split()[0]}; set python=")
             import cloudpickle
 
-            initial = _initialize(initializer) if initializer else {}
+            initialized = _Initialized(initializer)
         except BaseException:
             if os.getpid() != worker:
                 raise
@@ -122,13 +108,11 @@ def main() -> int:
             results.flush()  # A child that the call forks must have nothing to write again.
             began = time.monotonic()
             try:
-                scope = _Scope()  # Anew each time, since a call may change what it holds.
-                args, kwargs = scope.load(arguments)
-                call, used = scope.load(function or shared)
-                scope.set(used | initial)
+                call, definitions = initialized.load(function or shared)
                 if function not in imported:  # Its imports are paid once in a task.
                     imported.add(function)
                     began = time.monotonic()
+                args, kwargs = _Unpickler(arguments, {}, definitions).load()
                 value, text = cloudpickle.dumps(call(*args, **kwargs)), ""
             except BaseException as error:
                 if os.getpid() != worker:

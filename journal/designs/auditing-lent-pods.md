@@ -86,4 +86,4 @@ Four things that had been changed after failures are undone. The judge excuses n
 - **A habit came back with no new surge.** After two surges a node keeps room for a third, for 12 times the mean age of what runs, and at least 5 minutes. It lent again after that. But as the new pods aged, that span
   took the old surges back in. So 7 minutes after the last surge, an idle node offered 112Mi, and could have for an hour. The node now forgets a peak that has left the span. The waits that remain should make the deck about 45 minutes long.
 - **`true-reasons` named one pod,** which exited 1.1 s before containerd's kill was recorded. The rig dates a fault once the guest's command has returned, and that one had been sent within the second of the exit.
-  The record now also has how long a fault took to begin, and the new case counts from there.
+  Counting the new case from when a fault began to be made would have excused it. A second reader found that window uncapped, so it was taken out again, and the failure stands.

@@ -53,10 +53,8 @@ func cutOff(role record.Role, gate *netfault.Gate) harm {
 // strike keeps a fault in force for a while, and does some things as it begins.
 func (a *audit) strike(h harm, lasts time.Duration, meanwhile ...func()) {
 	a.t.Logf("%s: %s %s for %v", time.Now().UTC().Format(time.TimeOnly), h.kind, h.role, lasts)
-	ordered := a.log.Now()
 	h.begin()
 	fault, over := record.Fault{From: a.log.Now(), Harm: h.kind, Role: h.role, Targets: []string{string(h.role)}}, time.After(lasts)
-	fault.Onset = fault.From - ordered
 	if h.role == record.Agent || h.role == record.Node {
 		fault.Targets = []string{Node}
 	}

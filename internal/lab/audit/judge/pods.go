@@ -75,7 +75,7 @@ func (f *facts) exitedUnseen(s *story) bool {
 	const reapedWithin, loadedWithin = time.Second, 5 * time.Second // An emulated containerd, before its death and after its start.
 	return s.isPod() && slices.ContainsFunc(s.lives, func(life timed[record.Life]) bool {
 		return life.is.Exit != nil && life.at < s.ends[0].at && slices.ContainsFunc(f.faults, func(x fault) bool {
-			return x.Role == record.Runtime && x.Harm == record.Kill && x.overlaps(life.at-loadedWithin, life.at+reapedWithin+x.Onset)
+			return x.Role == record.Runtime && x.Harm == record.Kill && x.overlaps(life.at-loadedWithin, life.at+reapedWithin)
 		})
 	})
 }

@@ -267,7 +267,6 @@ type Fault struct {
 	Harm    Harm
 	Role    Role
 	Targets []string
-	Onset   time.Duration `json:",omitempty"` // How long before From it may have begun, if that is known.
 	Drift   time.Duration `json:",omitempty"` // How far the writer's wall clock had moved from its Clock.
 }
 

@@ -6,10 +6,14 @@
 - [The restart of a busy agent passed for a copy of its machine](a-busy-agents-restart-passed-for-a-clone.md)
 - [Reading a running task's output did not return](a-busy-log-never-ended.md)
 - [A busy thread hid behind idle ones](a-busy-thread-hid-behind-idle-ones.md)
+- [A call had two copies of the script's globals, and its result rewrote the caller's class](a-call-had-two-copies-of-its-globals.md)
 - [With `network: host`, an outgoing call took a task's port](a-call-took-a-host-tasks-port.md)
+- [A cancel was lost beside a retry](a-cancel-was-lost-beside-a-retry.md)
 - [A carriage return split a line of `--tasks`](a-carriage-return-split-a-task.md)
 - [A checkpoint folder hid the image's files](a-checkpoint-hid-an-images-files.md)
 - [A checkpoint's folder came back with mode 755](a-checkpoint-lost-its-mode.md)
+- [A checkpoint was dropped, or held a secret](a-checkpoint-was-dropped-or-held-a-secret.md)
+- [A checkpoint with many holes was never saved](a-checkpoint-with-many-holes-was-dropped.md)
 - [A clock that was put back with the queue's folder repeated ids](a-clock-that-was-put-back-repeated-ids.md)
 - [A clone took a live node's name](a-clone-took-a-live-name.md)
 - [A conflict crashed a later session](a-conflict-crashed-a-later-session.md)
@@ -18,6 +22,7 @@
 - [A scheduler with a damaged log never started again](a-damaged-queue-log-was-not-copied.md)
 - [A Dask query stalled after all workers were killed](a-dask-query-stalls.md)
 - [A deadline fell on a command that had exited](a-deadline-fell-on-a-command-that-had-exited.md)
+- [A dearer step starved the bench's agents](a-dearer-step-starved-the-bench.md)
 - [A deleted file passed for a surge](a-deleted-file-passed-for-a-surge.md)
 - [A Deployment made failed pods without end, and a resized pod waited for ever](a-deployment-flooded-and-a-resized-pod-waited.md)
 - [A deposed adapter failed its successor's pods](a-deposed-adapter-failed-pods.md)
@@ -32,11 +37,13 @@
 - [After a failed sync, later writes rested on a hole in the log](a-failed-sync-left-a-hole-in-the-log.md)
 - [A failed task lost the output that had been read](a-failed-task-lost-what-was-read.md)
 - [A task succeeded with zeros for its output after its disk had failed a write](a-failed-write-gave-zeros.md)
+- [A task that filled a disk quickly got its neighbours killed](a-fast-filler-killed-its-neighbours.md)
 - [In an image, a spec's file was missing, or replaced a checkpoint's](a-file-was-missing-in-an-image.md)
 - [A lent pod that had succeeded was deleted, and ran again](a-finished-pod-was-deleted-after-an-outage.md)
 - [A folder of inputs replaced a restored checkpoint](a-folder-replaced-a-checkpoint.md)
 - [A forgotten container's log was out of reach](a-forgotten-containers-log-was-out-of-reach.md)
 - [A submitter who had left a team could still enter its tasks](a-former-member-could-exec.md)
+- [A former member kept its tasks' input and output](a-former-member-kept-its-tasks-streams.md)
 - [A frozen disk cost a checkpoint](a-frozen-disk-cost-a-checkpoint.md)
 - [A frozen node's unread output paused placement](a-frozen-node-pauses-placement.md)
 - [A scheduler on a full disk called its folder damaged](a-full-disk-was-called-damaged.md)
@@ -44,9 +51,13 @@
 - [A container at its limit of processes lost its waiter](a-full-pid-limit-killed-the-waiter.md)
 - [A group and an urgent task blocked each other](a-group-and-an-urgent-task-blocked-each-other.md)
 - [A group blamed the wrong member](a-group-blamed-the-wrong-member.md)
+- [A group misread Sublet's own stops](a-group-misread-its-own-stops.md)
+- [A group of pods kept its room in a pool that had become too small](a-group-of-pods-kept-room-in-a-shrunken-pool.md)
 - [A group's pod waited for ever for a Job that was complete](a-group-waited-for-a-finished-job.md)
 - [A group's pod was bound against a required anti-affinity](a-group-was-bound-against-an-anti-affinity.md)
+- [A group never started if one pod had to run beside another](a-group-with-an-affinity-never-started.md)
 - [A task that half-closed lost the end of its reply](a-half-closed-task-lost-its-reply.md)
+- [An input's hard link across the checkpoint folder failed the task](a-hard-link-across-the-checkpoint-folder.md)
 - [A held-up heartbeat grew a grant](a-held-up-heartbeat-grew-a-grant.md)
 - [A hung disk held up a replica's copy for ever, and a lone member's looked well](a-hung-disk-held-a-copy-and-looked-well.md)
 - [A store's mount that hung took a broker's threads](a-hung-mount-leaked-a-brokers-threads.md)
@@ -56,12 +67,17 @@
 - [A kill for memory named no service](a-kill-named-no-service.md)
 - [A kill during a member's first start left a folder that was called damaged](a-killed-first-start-read-as-damage.md)
 - [A task succeeded although a leftover was killed in mid-work](a-killed-leftover-cut-a-success.md)
+- [A killed pod's output went into an event](a-killed-pods-output-was-in-an-event.md)
 - [A kubelet that died in a container's start failed the pod's Job](a-kubelets-death-failed-a-job.md)
+- [A pod that its kubelet evicted completed its Job](a-kubelets-eviction-completed-a-job.md)
 - [A group with nine pods for one node never started](a-large-group-of-pods-never-started.md)
 - [A late request undid a secret, a retry or a stop](a-late-request-undid-a-later-one.md)
 - [A stop that was held up undid a later resume](a-late-stop-undid-a-resume.md)
+- [After a restore, a later step ran beside the first](a-later-step-ran-beside-the-first.md)
 - [A ledger that was founded again lent at once](a-ledger-founded-again-lent-at-once.md)
+- [A lent pod could add capabilities that reach the machine](a-lent-pod-could-add-any-other-capability.md)
 - [A lesser pod went first](a-lesser-pod-went-first.md)
+- [A program with AddressSanitizer linked in stopped at its start](a-linked-in-sanitizer-stopped-the-program.md)
 - [A log that was cut to one page was not copied again](a-log-of-one-page-was-not-copied-again.md)
 - [A long fault of the store cost a checkpoint](a-long-store-fault-cost-a-checkpoint.md)
 - [A long stream lost its start](a-long-stream-lost-its-start.md)
@@ -71,6 +87,8 @@
 - [A moved node's containers obeyed the wrong pool](a-moved-nodes-containers-obeyed-the-wrong-pool.md)
 - [A new CA under the old subject left the old one's connections open](a-namesake-ca-kept-old-connections.md)
 - [Adding a submitter to a team gave its older tasks a second copy of that team's quota](a-new-member-doubled-a-quota.md)
+- [A new node killed containers that waited a second for room](a-new-node-killed-newcomers.md)
+- [A node with little free memory never got its reserve back](a-node-never-got-its-reserve-back.md)
 - [A node that only said hello was never lost](a-node-that-only-said-hello-was-never-lost.md)
 - [A node with a hung disk went on lending](a-node-with-a-hung-disk-went-on-lending.md)
 - [A node that could not write logs went on taking work](a-node-without-logs-stayed-open.md)
@@ -83,15 +101,18 @@
 - [A lent pod that never started was recorded as exited](a-pod-that-never-started-had-exited.md)
 - [A pod that signalled itself ran for ever](a-pod-that-signalled-itself-ran-for-ever.md)
 - [A pod's CPU limit was ignored](a-pods-cpu-limit-was-ignored.md)
+- [A private output was saved open to all](a-private-output-was-saved-open-to-all.md)
 - [A queue's damage went unseen](a-queues-damage-went-unseen.md)
 - [A race killed sheltered containers](a-race-killed-sheltered-containers.md)
 - [A reclaimed pod that exited with 0 on SIGTERM completed its Job](a-reclaimed-pod-succeeded-on-its-notice.md)
+- [A refusal named no cause](a-refusal-named-no-cause.md)
 - [A refused pod waited for ever](a-refused-pod-waited-for-ever.md)
 - [`job submit` said that it was refused, and the job was added](a-refused-submission-was-added.md)
 - [An attempt began from nothing when the store's mount went during its wait](a-remount-hid-a-checkpoint.md)
 - [A removed leader took the news along](a-removed-leader-took-the-news-along.md)
 - [A pool that had left the policy could not be stopped](a-removed-pool-could-not-be-stopped.md)
 - [A pool that was removed while stopped showed as stopped for ever](a-removed-pool-stayed-stopped.md)
+- [A repeated request held room](a-repeat-held-room.md)
 - [A repeated delete took the next attempt's mark](a-repeated-delete-took-the-next-mark.md)
 - [A repeated submit lost its key](a-repeated-submit-lost-its-key.md)
 - [A replica's copy filled the others' disks, or never finished](a-replicas-copy-never-finished.md)
@@ -99,20 +120,26 @@
 - [A reset overtook a reply](a-reset-overtook-a-reply.md)
 - [A reset overtook an acknowledged upload](a-reset-overtook-an-upload.md)
 - [An agent that restarted while its mount was gone dropped a save](a-restart-with-the-mount-gone-dropped-a-save.md)
+- [A pod that its kubelet tried to start again was awaited for ever](a-restarting-pod-was-awaited-for-ever.md)
 - [A restore of the ledger counted old ends as new](a-restore-raised-work-lost.md)
+- [A restore gives a failed task one more try](a-restore-reruns-a-failed-task.md)
 - [A restore that the ledger could not see raised no alert](a-restore-that-the-ledger-could-not-see.md)
+- [A restored CA trusted the one that was dropped](a-restored-ca-trusted-the-dropped-one.md)
 - [After a restore a node passed for a copy, and its tasks had two containers](a-restored-node-passed-for-a-copy.md)
 - [A restored queue did not know of a retry](a-restored-queue-did-not-know-of-a-retry.md)
 - [`pki revoke` succeeded with an empty list of brokers](a-revocation-with-no-brokers-succeeded.md)
 - [The authority renewed a certificate that the ledger listed](a-revoked-serial-was-renewed.md)
 - [After a rollback, a running container was reported lost](a-rollback-reported-running-work-lost.md)
 - [A rotation locked out the holders that a restore had forgotten](a-rotation-locked-out-what-a-restore-forgot.md)
+- [`sublet logs` said that a running pod's output was gone](a-running-pods-output-was-called-gone.md)
 - [A salvage converted the folder that it read](a-salvage-converted-its-source.md)
 - [A scheduler with no broker looked well](a-scheduler-without-brokers-looked-well.md)
 - [A second rollback went unnoticed](a-second-rollback-went-unnoticed.md)
 - [A secret replaced an input](a-secret-replaced-an-input.md)
 - [A service with a high score outranked the decoy](a-service-outranked-the-decoy.md)
+- [A file in a shared folder kept an id of one container](a-shared-file-kept-a-drawn-id.md)
 - [A shared folder that was named through a link showed what is hidden](a-shared-link-showed-the-store.md)
+- [A shell on a terminal missed the end of its input](a-shell-on-a-terminal-missed-the-end-of-its-input.md)
 - [A short outage failed a long job's task](a-short-outage-failed-a-long-job.md)
 - [A moved container's shorter lease was lost with the agent](a-shorter-lease-was-lost-with-the-agent.md)
 - [A node that slept through a restore proved a false rollback](a-sleeping-node-proved-a-false-rollback.md)
@@ -122,6 +149,7 @@
 - [One changed bit in a snapshot's index dropped acknowledged writes](a-snapshots-index-had-no-checksum.md)
 - [A sound backup of the queue was called damaged](a-sound-backup-was-called-damaged.md)
 - [A start that crossed an agent's restart was reported lost](a-start-crossed-an-agents-restart.md)
+- [A new submission mended only a few damaged chunks](a-submission-mended-few-chunks.md)
 - [The test of two teams failed when its surge cost no work](a-surge-that-cost-nothing.md)
 - [A port that was taken cost a task its whole network](a-taken-port-cost-a-task-its-network.md)
 - [A takeover reset a task's counts, a dead node held every collector, and refusals wrote to the CA's file](a-takeover-forgave-a-tasks-strikes.md)
@@ -131,12 +159,16 @@
 - [A task that was taken back to 0.3.0 waits](a-task-that-was-taken-back-waits.md)
 - [A task was killed for a pause after its exit](a-task-was-killed-for-a-pause-after-its-exit.md)
 - [A victim's teardown passed for a surge](a-teardown-passed-for-a-surge.md)
+- [An upgrade by `helm template` gave the new webhook another CA](a-templated-upgrade-broke-a-webhook.md)
 - [A termination message reached viewers](a-termination-message-reached-viewers.md)
 - [A test of `policy set` counted nodes that were still changing pool](a-test-counted-nodes-that-were-changing-pool.md)
 - [A test of the audit now and then killed itself](a-test-of-the-audit-killed-itself.md)
 - [A pod whose second container missed a frozen plugin ran for ever](a-thawed-plugin-hid-a-lost-container.md)
 - [A node that thawed during a restore took a later attempt's mark](a-thawed-restore-took-the-mark.md)
 - [A node that was paused in its last sync replaced a newer checkpoint](a-thawed-sync-replaced-a-checkpoint.md)
+- [A lent pod that had succeeded was shown as failed with 143](a-true-success-became-143.md)
+- [A visible folder inside a shared one could be written](a-visible-folder-in-a-shared-one-was-writable.md)
+- [With no adapter, a service waited for a lent pod that it had preempted](a-webhook-kept-a-service-waiting.md)
 - [A machine that woke killed expired work late](a-woken-machine-killed-late.md)
 - [A `drain_by` in the policy was ignored after a `drain` command](a-written-drain-deadline-was-ignored.md)
 - [`sublet agent off` succeeded, and did nothing](agent-off-did-nothing.md)
@@ -162,8 +194,11 @@
 - [An outage of the ledger of 12 s can kill a container on a full node](an-outage-of-12-s-can-kill.md)
 - [A task that fit no node halved its team's share](an-unfit-task-cut-its-teams-share.md)
 - [A count of kills that could not be read passed for zero](an-unread-count-of-kills-was-zero.md)
+- [A `helm upgrade` took down a second broker](an-upgrade-took-a-second-broker.md)
 - [Another job's retry revived a cancelled task](another-jobs-retry-revived-a-cancelled-task.md)
+- [Argo could count a kill as a step's own failure](argo-counted-a-kill-as-a-failure.md)
 - [The authority locked out rightful holders, and missed some that it revoked](authority-locked-out-or-let-in.md)
+- [Batch did not refill in the test of the start hook](batch-did-not-refill-in-the-start-hooks-test.md)
 - [Batch passed the ingress policies of its machine's pods](batch-passed-ingress-policies.md)
 - [A service pod that was bound to the machine stopped counting](bound-pod-stopped-counting.md)
 - [A task within its request failed for good as `over_memory`](cache-passed-for-over-memory.md)
@@ -185,7 +220,9 @@
 - [Deleting scratch space slowed a service for half a minute](deleting-scratch-slowed-services.md)
 - [`run --detach` took a silent pipe for an empty one](detach-took-a-silent-pipe-for-empty.md)
 - [A task that outgrew a disk starved its node](disk-filler-starves-node.md)
+- [After a restore of the ledger, `drain --wait` called a busy node empty](drain-called-a-busy-node-empty-after-a-restore.md)
 - [Names that the kernel could drop kept a task out](dropped-memory-counted-as-used.md)
+- [An empty `--metrics` listened on every interface](empty-metrics-listened-everywhere.md)
 - [`exec` died behind a pager](exec-died-behind-a-pager.md)
 - [`exec` ignored a signal while nobody read its output](exec-ignored-a-signal.md)
 - [An executor's call failed for good when its node's gateway died](executor-call-failed-with-the-gateway.md)
@@ -199,12 +236,15 @@
 - [With no store, a task that passed its own limit kept no output](failed-task-kept-no-output.md)
 - [Failovers that killed, and a leader that grew](failovers-that-killed-and-a-leader-that-grew.md)
 - [Three ends that blamed the task for what its node did](false-ends.md)
+- [The checker called a start overlent, just after a service left](false-overlent.md)
+- [`job fetch` passed a task that was cancelled before its command began](fetch-passed-a-task-cancelled-before-its-command.md)
 - [`job fetch` passed a task whose command never began](fetch-passed-a-task-that-never-began.md)
 - [`job fetch` exited 0 with results missing](fetch-passed-with-results-missing.md)
 - [`job fetch` took a killed task's half file for its result](fetch-took-a-killed-tasks-half-file.md)
 - [The files in a container's /dev/shm were guessed at](files-in-shared-memory-were-guessed.md)
 - [A spec's files replaced what a checkpoint had saved](files-replace-checkpoint.md)
 - [Five simulated surges took over 2 s to restore](five-surges-restored-late.md)
+- [Work was started and killed again and again](flapping-in-hover-and-large-nodes.md)
 - [A victim with thousands of busy processes ran on at the highest weight](forking-victim-ran-on.md)
 - [The gateway dropped what a task had sent, and its death went unseen](gateway-dropped-what-a-task-sent.md)
 - [Two fixes of the gateway made sound tasks run again](gateway-fixes-ran-tasks-again.md)
@@ -225,12 +265,15 @@
 - [No input was deleted while leaders kept changing](inputs-outlasted-short-terms.md)
 - [An interrupted exec ended its command's input](interrupted-exec-ended-its-input.md)
 - [A job's file joined two values into one](job-file-joined-its-values.md)
+- [`job show` left out the addresses of ports](job-show-left-out-ports.md)
 - [Jobs ran, and succeeded, on input that nobody meant](jobs-ran-on-the-wrong-input.md)
 - [Keep-alives were the gateway's, and not the task's](keep-alives-were-the-gateways.md)
 - [The kernel killed a service while a victim's memory was on its way back](kernel-killed-a-service-behind-a-victim.md)
 - [A keyed submission could not be repeated once it was due](key-refused-once-due.md)
 - [A killed fetch left its draft inside the result](killed-fetch-left-its-draft.md)
+- [A service that the keeper had held was hurt again by later kills](kills-after-the-keepers-hold.md)
 - [Kills for a lease counted on a write that failed](kills-for-a-lease-counted-on-a-write.md)
+- [Small nodes killed for CPU beside idle services (not repeated)](kills-for-cpu-beside-idle-services.md)
 - [Kills that broke promises under a hostile planner](kills-that-broke-promises-under-a-hostile-planner.md)
 - [`kubectl logs` hid missing output](kubectl-logs-hid-missing-output.md)
 - [Large submissions and fetches failed on a slow link](large-calls-failed-on-a-slow-link.md)
@@ -246,6 +289,7 @@
 - [A task's lookups made a service wait for its memory](lookups-delayed-a-service.md)
 - [An output that the store had lost or cut was read again and again](lost-output-read-as-an-outage.md)
 - [A mirror made a registry's outage final](mirror-made-an-outage-final.md)
+- [Measuring scratch space and removing old logs took a service's CPU](more-chores-took-a-services-cpu.md)
 - [More of a pod's fields were misread](more-pod-fields-were-misread.md)
 - [A moved node's old containers are hidden from its new scheduler](moved-node-hides-guests.md)
 - [New work started long after the scheduler was cut off](new-work-started-without-a-scheduler.md)
@@ -267,14 +311,17 @@
 - [One bare command kept a team's images off older nodes](one-command-barred-older-nodes.md)
 - [One call with no answer cost a task its checkpoint](one-lost-call-cost-a-checkpoint.md)
 - [One node's refusals failed tasks that others could run](one-nodes-refusals-failed-tasks.md)
+- [One pool restored and deleted another's checkpoint](one-pool-deleted-anothers-checkpoint.md)
 - [One valid request broke a node's link](one-request-broke-a-link.md)
 - [One task shut a node, which said that it offered all that was idle](one-task-shut-the-node.md)
+- [One team could fill the store with inputs](one-team-could-fill-the-store.md)
 - [Ordinary programs were killed at every attempt beside a sleeping service](ordinary-programs-never-finished.md)
 - [An output behind a link was dropped, and the task succeeded](output-behind-a-link.md)
 - [An output folder was half replaced](output-folder-was-half-replaced.md)
 - [Output lived only in a pipe](output-lived-only-in-a-pipe.md)
 - [Stored output went to the pool that its node had moved to](output-of-the-wrong-pool.md)
 - [Removing the package left batch running or deleted data, and a restore left servers down](package-removal-and-restore.md)
+- [Patience counted from before a container fell behind](patience-starts-early.md)
 - [A short piped input was read twice](piped-input-was-read-twice.md)
 - [Two plain kinds of program succeeded with their output cut](plain-programs-lost-output.md)
 - [Four of a pod's fields had no effect](pod-fields-had-no-effect.md)
@@ -286,6 +333,7 @@
 - [In Python, `exec` misread its files](python-exec-misread-its-files.md)
 - [Python showed old state as current, and waited past its timeout](python-hid-an-outage.md)
 - [In Python, waiting threads starved the rest](python-threads-starved.md)
+- [A race passed its budget when a spared container exited](race-meets-a-costly-exit.md)
 - [Refusals gave the wrong reason](refusals-gave-the-wrong-reason.md)
 - [A job that every node refused did not fail while they were full](refused-job-never-fails.md)
 - [A refused job starved others, slept beside an empty node, or failed](refused-jobs-starved-slept-or-failed.md)
@@ -314,18 +362,21 @@
 - [A scheduler used, and swept, another cluster's store](scheduler-used-another-clusters-store.md)
 - [`sublet schedulers` passed with two of five dead](schedulers-passed-with-dead-voters.md)
 - [A second `--node-selector` replaced the first](second-selector-replaced-the-first.md)
+- [Secrets rested unencrypted](secrets-rested-unencrypted.md)
 - [Under systemd, some services were not found, or not kept apart from batch](service-not-found-or-not-kept-apart.md)
 - [Tasks that were set aside kept a node empty](set-aside-tasks-kept-a-node-empty.md)
 - [With `shared` folders, every team's bare commands were one user](shared-folder-one-user.md)
 - [A task with little memory took ten seconds to free](shared-mappings-were-slow-to-free.md)
 - [Sleeping containers were evicted for CPU beside idle services](sleepers-were-evicted-for-cpu.md)
 - [Sleepers with many threads were evicted as starved](sleepers-with-many-threads-were-evicted.md)
+- [Slow disks split the vote again and again](slow-disks-split-the-vote.md)
 - [Small files in /dev/shm were taken to be as cheap to free as a heap](small-files-were-priced-as-pages.md)
 - [Tasks in small pages were started only to be killed](small-pages-were-started-only-to-be-killed.md)
 - [Putting the servers back from snapshots lost tasks with no alert](snapshots-of-the-servers-raised-no-alert.md)
 - [Socket buffers escaped a container's request](socket-buffers-escaped-a-request.md)
 - [Short spikes in a row kept a service over its target for 2.8 s](spikes-in-a-row.md)
 - [Batch used more than its grant while no limit could be written](stale-limit-outlasted-the-grant.md)
+- [A few containers could fill the gateway](stalled-containers-filled-the-gateway.md)
 - [The stamper left after its disk had been frozen for 3 s](stamper-left-after-a-freeze.md)
 - [`status` said that all was well while a broker was dead](status-missed-a-broker-that-is-no-member.md)
 - [A store that hung was never given up, or never tried again](store-hangs.md)
@@ -336,11 +387,14 @@
 - [Tasks lost their turn under a total or a quota](tasks-lost-their-turn.md)
 - [Three tests of the node failed now and then in the emulated guests](tests-that-failed-in-the-emulator.md)
 - [The adapter never heard of revocations, and a scheduler could ask only the revoked broker](the-adapter-never-heard-of-revocations.md)
+- [The audit wanted a grant before the node could have its name](the-audit-wanted-a-grant-before-a-name.md)
 - [The cap on batch's cache killed a task within its request](the-cache-cap-killed-a-task-on-v1.md)
 - [The first member, put back to when it was alone, forked the ledger](the-first-member-forked-the-ledger.md)
+- [The gateway lost acknowledged bytes around a reset](the-gateway-lost-bytes-around-a-reset.md)
 - [The idle scheduling policy changed a program's output](the-idle-policy-changed-monos-output.md)
 - [The audit's judge and the checker were too kind](the-judges-were-too-kind.md)
 - [Copying a job's output sent the queue's lead round](the-lead-went-round.md)
+- [The manual contradicted itself in 21 places](the-manual-contradicted-itself.md)
 - [A failure of the node's disk was reported as "the store failed"](the-nodes-disk-was-called-the-store.md)
 - [The node's tests had been made kinder](the-nodes-tests-were-made-kinder.md)
 - [Small wrong answers at the queue's limits and defaults](the-queues-limits-and-defaults.md)
@@ -363,6 +417,7 @@
 - [`run` saved one output over another](two-outputs-had-one-local-name.md)
 - [With one member down, two restarts stop the ledger](two-restarts-stop-the-ledger.md)
 - [Two tests of the broker counted spare connections as links](two-tests-counted-spares-as-links.md)
+- [Two of the node's tests failed once each on overloaded cores (not repeated)](two-tests-failed-once-on-overloaded-cores.md)
 - [An upgrade from 0.2.0 runs a task again whose output was being stored](upgrade-reruns-an-exit.md)
 - [An upgraded node kept the pool that it had picked, and got its secrets](upgraded-node-kept-the-pool-it-picked.md)
 - [An unfinished upload seemed to stay after a cancel](upload-seemed-to-stay-after-a-cancel.md)
@@ -373,5 +428,6 @@
 - [A bare command saw more of its node than the manual says](view-showed-more-than-named.md)
 - [What a command inherited, and what its failure gave away](what-a-command-inherited.md)
 - [A wiped node lends again later than the search allows](wiped-node-returns-late.md)
+- [The console's work gained was too high](work-gained-too-high.md)
 - [Work that a frozen agent had admitted was launched after the hold](work-was-launched-after-its-hold.md)
 - [On XFS, a task within its scratch space failed as over_disk](xfs-task-failed-over-disk.md)

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"strings"
 
@@ -52,7 +54,10 @@ func (s *Store) verify(ctx context.Context) error {
 	case err != nil || want == nil || want.ID == id:
 		return err
 	case want.StandIn == id:
-		return s.putBytes(ctx, idName, []byte(want.ID))
+		if id, err = s.replaceID(ctx, id, want.ID); err != nil || id == want.ID {
+			return err
+		}
+		return s.errAnotherStore(id, want.ID)
 	case want.ID == "":
 		return fmt.Errorf("its broker has yet to find %s there. In a new store that takes a second; if it lasts, a mount has failed", idName)
 	default:
@@ -69,8 +74,33 @@ func (s *Store) makeID(ctx context.Context) (string, error) {
 	if id, err := s.ID(ctx); err != nil || id != "" {
 		return id, err
 	}
-	id := rand.Text()
-	return id, s.putBytes(ctx, idName, []byte(id))
+	return s.replaceID(ctx, "", rand.Text())
+}
+
+var errIDChanged = errors.New("the store's id has changed")
+
+// replaceID returns the id that the store has afterwards. It looks again once the draft is made, since another volume may have been
+// mounted since old was read. A draft can't be renamed onto one that is mounted later still.
+func (s *Store) replaceID(ctx context.Context, old, id string) (string, error) {
+	err := s.bucket.Put(ctx, idName, io.MultiReader(strings.NewReader(id), whileID{ctx, s, old}), int64(len(id)))
+	if errors.Is(err, errIDChanged) {
+		return s.ID(ctx)
+	}
+	return id, err
+}
+
+// whileID is an empty reader, which fails unless the store has that id.
+type whileID struct {
+	ctx   context.Context
+	store *Store
+	id    string
+}
+
+func (w whileID) Read([]byte) (int, error) {
+	if id, err := w.store.ID(w.ctx); err != nil || id != w.id {
+		return 0, cmp.Or(err, errIDChanged)
+	}
+	return 0, io.EOF
 }
 
 // tryWriting uses a name of this process's own, since Google allows one write a second to a name.

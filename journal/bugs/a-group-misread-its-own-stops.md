@@ -11,5 +11,6 @@
 My first version asked only the ledger whether the queue was restored, and the script still failed: no heartbeat had followed the cancel. It now goes by the alert.
 
 **Left.** One member that was cancelled by itself after the backup runs again, since its stop looks like the beginning of a restart.
+[A later fix](a-restore-misjudged-a-groups-members.md) took that up.
 
 **Tests.** Those of `blame_restores_test.go` in `internal/batch/queue`.

@@ -92,28 +92,70 @@ func (c *Core) endedByGroup(now mono.Time, t *task, r *container.Record) bool {
 	return false
 }
 
+// lacksEnd reports whether a task's last container is gone, and no end of it has counted.
+func (t *task) lacksEnd() bool {
+	return t.phase.queued() && t.tries != nil && t.Last != "" && !t.hasCounted(t.Last)
+}
+
 // noteForgotten follows the adoptions from a restored ledger. A member's container that it has forgotten is killed, and has no end.
 func (c *Core) noteForgotten(now mono.Time) {
 	for _, g := range c.allGroups {
 		c.eachTaskOf(g.job, func(t *task) {
-			if t.phase.queued() && t.tries != nil && t.Last != "" && !t.hasCounted(t.Last) {
+			if t.lacksEnd() {
 				g.noteKill(now, t)
 			}
 		})
 	}
 }
 
-// cancelStopped follows the ends that a restored queue has read again. A group restarts only for a member that has no container, so one
-// whose members were all stopped was cancelled.
+// storeForgotten has those kills stored for the next leader, once the old ends have been read and none was theirs.
+func (c *Core) storeForgotten(now mono.Time) {
+	for _, g := range c.allGroups {
+		if len(g.lost) == 0 || c.aheadByJob[g.job] != nil {
+			continue
+		}
+		c.inTurn(now, func(mono.Time) {
+			c.eachTaskOf(g.job, func(t *task) {
+				if g.lost[t] && t.lacksEnd() {
+					t.End = container.End{Reason: container.NodeLost, Detail: "the ledger was restored from a backup that lacks this container"}
+					t.count(t.Last)
+					c.note(t)
+				}
+			})
+		})
+	}
+}
+
+// cancelStopped follows the ends that a restored queue has read again. They can't show that a whole job was cancelled for good,
+// so it keeps what a retry needs.
 func (c *Core) cancelStopped(now mono.Time) {
 	for _, g := range slices.Clone(c.allGroups) {
-		var stopped uint32
-		c.eachTaskOf(g.job, func(t *task) { stopped += uint32(oneIf(c.stoppedLast[t.id] && t.phase.queued())) })
-		if stopped > 0 && stopped == g.job.unfinished() {
-			c.inTurn(now, func(now mono.Time) { c.CancelJob(now, g.job.ID) })
+		for _, id := range c.cancelledMembers(g) {
+			c.inTurn(now, func(now mono.Time) { c.cancel(now, id) })
 		}
 	}
-	c.stoppedLast = nil
+	c.lastOutcome = nil
+}
+
+// cancelledMembers returns those that were stopped, unless the scheduler may have done that by itself.
+// A group restarts only for a member that needs a container, and then no member runs on.
+func (c *Core) cancelledMembers(g *group) (stopped []TaskID) {
+	var lacking, replaced, ranOn bool
+	c.eachTaskOf(g.job, func(t *task) {
+		switch last, ended := c.lastOutcome[t.id]; {
+		case t.cancelling || t.phase == collecting:
+		case !t.phase.queued():
+			replaced, ranOn = replaced || ended, ranOn || !ended
+		case last == Cancelled:
+			stopped = append(stopped, t.id)
+		case last != Succeeded:
+			lacking = true
+		}
+	})
+	if lacking || replaced && !ranOn || g.state == stopping || c.wasGivenUp(g.job) {
+		return nil
+	}
+	return stopped
 }
 
 // joinedLate reports whether a member has lately been replaced beside peers that ran on, and that may take no newcomer.

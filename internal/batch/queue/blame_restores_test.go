@@ -62,3 +62,73 @@ func TestARestoredQueueTellsAGroupsCancelFromItsRestart(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupThatARestoredQueueFindsCancelledCanBeRetried(t *testing.T) {
+	w := newStoredWorld(t, 2)
+	group := w.array(2, together)
+	w.settle()
+	restore := w.backUpQueue()
+	w.Core.Cancel(w.now, group)
+	w.Core.Cancel(w.now, group+1)
+	w.settle()
+	restore()
+	w.settle()
+	w.wantRunning()
+	if err := w.retry(group); err != nil {
+		t.Fatal(err)
+	}
+	w.settle()
+	w.wantRunning(group, group+1)
+}
+
+func TestARestoredQueueKeepsTheCancelOfAHalfFinishedGroup(t *testing.T) {
+	w := newStoredWorld(t, 3)
+	group := w.array(3, together)
+	w.settle()
+	restore := w.backUpQueue()
+	w.exitWithNoStore(w.task(group).Container, 0)
+	w.settle()
+	w.Collected(w.now, w.nextExit(), []*pb.OutputPart{{}})
+	w.CancelJob(w.now, group)
+	w.settle()
+	restore()
+	w.settle()
+	w.Collected(w.now, w.nextExit(), []*pb.OutputPart{{}})
+	w.settle()
+	if w.want(group, Succeeded, 0); w.stateOf(group) != pb.JobState_JOB_STATE_CANCELLED || len(w.order) != 3 {
+		t.Errorf("it is %v, after the containers %v", w.stateOf(group), w.order)
+	}
+}
+
+func TestARestoredQueueKeepsTheCancelOfOneMember(t *testing.T) {
+	w := newStoredWorld(t, 2)
+	group := w.array(2, together)
+	w.settle()
+	restore := w.backUpQueue()
+	w.Core.Cancel(w.now, group)
+	w.settle()
+	restore()
+	w.settleFor(2 * mendWithin)
+	if w.wantRunning(group + 1); w.task(group).State != Cancelled || len(w.order) != 2 {
+		t.Errorf("%+v, after the containers %v", w.task(group), w.order)
+	}
+}
+
+func TestAForgottenMemberExcusesItsPeersAlsoAfterATakeover(t *testing.T) {
+	for _, refusal := range []container.Refusal{0, container.NoRoom} { // Of its replacement.
+		w := newStoredWorld(t, 2)
+		group := w.array(2, together)
+		w.settle()
+		restore := w.backUpLedger()
+		w.kill(group + 1)
+		w.settleFor(2 * mendWithin)
+		w.refuse = refusal
+		restore()
+		w.run(mendWithin / 6)
+		w.failOver()
+		w.end(w.running()[0], container.Exited, 1)
+		w.refuse = 0
+		w.settleFor(mendWithin)
+		w.wantRunning(group, group+1)
+	}
+}

@@ -250,6 +250,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		c.resumeChores(now)
 		c.endCancelled(now)
 		c.cancelStopped(now)
+		c.storeForgotten(now)
 	}
 	s.Confirm(c.saved.Read)
 	s.SetMark(c.saved.vouched)

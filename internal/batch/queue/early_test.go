@@ -123,3 +123,75 @@ func TestARestoredStepsSuccessWaitsForTheOutputOfTheStepBefore(t *testing.T) {
 		w.want(third, Succeeded, 0)
 	}
 }
+
+// runLastOfThreeSteps takes its backup before the first has ended, whose output is on its node.
+func (w *storedWorld) runLastOfThreeSteps() (steps []TaskID, restore func()) {
+	steps = []TaskID{w.array(1, nil)}
+	for i := range 2 {
+		steps = append(steps, w.array(1, after(steps[i])))
+	}
+	return steps, w.runLast(steps)
+}
+
+func (w *storedWorld) runLast(steps []TaskID) (restore func()) {
+	w.settle()
+	restore = w.backUpQueue()
+	w.exitWithNoStore(w.running()[0], 0)
+	w.readOutput(false)
+	for _, step := range steps[1 : len(steps)-1] {
+		w.exit(0, step)
+		w.settle()
+	}
+	w.wantRunning(steps[len(steps)-1])
+	return restore
+}
+
+func (w *storedWorld) readOutput(lost bool) {
+	if w.settle(); lost {
+		w.OutputLost(w.now, w.nextExit(), errAway)
+	} else {
+		w.Collected(w.now, w.nextExit(), []*pb.OutputPart{{}})
+	}
+	w.settle()
+}
+
+func TestASecondRestoreDoesNotCancelAStepThatTheFirstStopped(t *testing.T) {
+	for _, ended := range []bool{true, false} { // The first step's second run.
+		for _, lostAgain := range []bool{true, false} {
+			w := newStoredWorld(t, 3)
+			steps, restore := w.runLastOfThreeSteps()
+			restore()
+			if w.readOutput(true); ended {
+				w.exitWithNoStore(w.running()[0], 0)
+			}
+			restore()
+			if w.readOutput(lostAgain); !lostAgain {
+				steps = steps[2:]
+			}
+			w.runInTurn(steps...)
+		}
+	}
+}
+
+func TestASecondRestoreDoesNotCancelAGroupThatTheFirstStopped(t *testing.T) {
+	w := newStoredWorld(t, 3)
+	first := w.array(1, nil)
+	steps := []TaskID{first, w.array(1, all(together, after(first)))}
+	restore := w.runLast(steps)
+	for range 2 {
+		restore()
+		w.readOutput(true)
+	}
+	w.runInTurn(steps...)
+}
+
+func TestACancelledStepStaysSoThoughARestoreRepeatsThoseBefore(t *testing.T) {
+	w := newStoredWorld(t, 3)
+	steps, restore := w.runLastOfThreeSteps()
+	w.CancelJob(w.now, steps[2])
+	w.settle()
+	restore()
+	w.readOutput(true)
+	w.runInTurn(steps[:2]...)
+	w.want(steps[2], Cancelled, 0)
+}

@@ -21,12 +21,16 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	if c.forgetStray(r.ID); t == nil {
 		return
 	}
-	if c.stoppedLast != nil && t.job.group != nil {
-		c.stoppedLast[t.id] = r.End.Reason == container.Stopped && !t.cancelling && !t.hasCounted(r.ID)
+	if c.lastOutcome != nil && t.job.group != nil && !t.hasCounted(r.ID) {
+		c.lastOutcome[t.id] = outcome(r.End)
 	}
+	c.noteRepeat(t.job)
 	ranAgain := c.ranAgain(t, r.ID)
 	if ahead := c.noteIfAhead(t.job); ahead != nil {
 		ahead.ends = append(ahead.ends, ending{Record: new(*r), ranAgain: ranAgain})
+		if r.End.Reason == container.Stopped {
+			c.watchEarlier(ahead)
+		}
 	} else {
 		c.countEnd(now, t, ending{Record: r, ranAgain: ranAgain})
 	}

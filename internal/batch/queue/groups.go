@@ -68,8 +68,8 @@ type groups struct {
 	sweptAt     mono.Time
 	turn        gang.Turn[group]
 	pressing    string // The team of the turn's holder, after pressAfter.
-	// stoppedLast says of each member whether its last container was stopped. It is nil unless a restored queue has yet to catch up.
-	stoppedLast map[TaskID]bool
+	// lastOutcome has that of each member's last end since the backup. It is nil unless a restored queue has yet to catch up.
+	lastOutcome map[TaskID]State
 }
 
 // parked reports whether a group, which may be nil, keeps its queued members out of line.

@@ -60,8 +60,8 @@ func (c *Core) noteGap(now mono.Time, opened *api.Opened) {
 
 // RaiseAlarm has it stored that the queue may lack tasks.
 func (c *Core) RaiseAlarm(now mono.Time) {
-	if c.gap = max(time.Microsecond, now.Sub(c.born)); c.stoppedLast == nil && c.session == nil {
-		c.stoppedLast = map[TaskID]bool{}
+	if c.gap = max(time.Microsecond, now.Sub(c.born)); c.lastOutcome == nil && c.session == nil {
+		c.lastOutcome = map[TaskID]State{}
 	}
 }
 

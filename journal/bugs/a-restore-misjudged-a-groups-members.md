@@ -15,4 +15,4 @@ That is far rarer than the cancel of a half-finished group, whose ends are the s
 **Left.** A cancelled member runs again if another waits for a container, or all that run have been replaced since the backup. A restart can leave the same ends.
 To tell them apart, the ledger would have to keep why a container was stopped.
 
-**Tests.** The last four of `blame_restores_test.go` in `internal/batch/queue`.
+**Tests.** The last five of `blame_restores_test.go` in `internal/batch/queue`.

@@ -143,7 +143,7 @@ func (c *Core) cancelledMembers(g *group) (stopped []TaskID) {
 	var lacking, replaced, ranOn bool
 	c.eachTaskOf(g.job, func(t *task) {
 		switch last, ended := c.lastOutcome[t.id]; {
-		case t.cancelling || t.phase == collecting:
+		case t.cancelling || t.phase == collecting && last != Failed:
 		case !t.phase.queued():
 			replaced, ranOn = replaced || ended, ranOn || !ended
 		case last == Cancelled:

@@ -132,3 +132,19 @@ func TestAForgottenMemberExcusesItsPeersAlsoAfterATakeover(t *testing.T) {
 		w.wantRunning(group, group+1)
 	}
 }
+
+func TestARestoredQueueSeesTheRestartForAMemberThatHadExitedOnce(t *testing.T) {
+	w := newStoredWorld(t, 2)
+	group := w.array(2, together)
+	w.settle()
+	restore := w.backUpQueue()
+	w.exitWithNoStore(w.task(group).Container, 0)
+	w.readOutput(true)
+	w.SetPaused(true)
+	w.kill(group)
+	w.settleFor(3 * mendWithin)
+	w.wantRunning()
+	restore()
+	w.readOutput(true)
+	w.wantRunning(group, group+1)
+}

@@ -22,8 +22,13 @@ func (d Disallowed) Error() string { return name(disallowedNames[:], uint8(d)) }
 
 const partShift = 4
 
-// For returns a refusal as an agent sends it and the ledger stores it, with a part in its high bits. The API gives the two apart.
-func (r Refusal) For(part Disallowed) Refusal { return r | Refusal(part)<<partShift }
+// For returns a refusal as the ledger stores it, with a part in its high bits. The link and the API carry the two apart.
+func (r Refusal) For(part Disallowed) Refusal {
+	if r != NotAllowed {
+		return r
+	}
+	return r | Refusal(part)<<partShift
+}
 
 // Split undoes [Refusal.For].
 func (r Refusal) Split() (Refusal, Disallowed) {

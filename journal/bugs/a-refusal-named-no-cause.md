@@ -6,7 +6,7 @@
 
 **Cause.** A node had one answer for all of them.
 
-**Fix.** The agent puts the part in the high bits of its refusal, which link and ledger carry as they are. The API gives it as a field of the record, so schedulers that look for `NOT_ALLOWED` still see that.
+**Fix.** The agent puts the part in the high bits of its refusal, which the ledger stores as they are. The API gives it as a field of the record, so schedulers that look for `NOT_ALLOWED` still see that.
 A field of the answer alone would not do, since the record can outrun it.
 
 **Cost.** A broker of 0.4.0 passes such a refusal on as an unknown one, so behind it the task is tried again and again. Brokers are upgraded first.

@@ -1321,9 +1321,11 @@ func (x *Held) GetRequest() *v1.Resources {
 }
 
 type Answer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Refusal       v1.Refusal             `protobuf:"varint,2,opt,name=refusal,proto3,enum=sublet.v1.Refusal" json:"refusal,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Refusal v1.Refusal             `protobuf:"varint,2,opt,name=refusal,proto3,enum=sublet.v1.Refusal" json:"refusal,omitempty"`
+	// May be set with REFUSAL_NOT_ALLOWED.
+	Disallowed    v1.Disallowed `protobuf:"varint,3,opt,name=disallowed,proto3,enum=sublet.v1.Disallowed" json:"disallowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1370,6 +1372,13 @@ func (x *Answer) GetRefusal() v1.Refusal {
 		return x.Refusal
 	}
 	return v1.Refusal(0)
+}
+
+func (x *Answer) GetDisallowed() v1.Disallowed {
+	if x != nil {
+		return x.Disallowed
+	}
+	return v1.Disallowed(0)
 }
 
 type Ended struct {
@@ -2491,10 +2500,13 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"unmeasured\"F\n" +
 	"\x04Held\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
-	"\arequest\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\arequest\"F\n" +
+	"\arequest\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\arequest\"}\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
-	"\arefusal\x18\x02 \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\"9\n" +
+	"\arefusal\x18\x02 \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\x125\n" +
+	"\n" +
+	"disallowed\x18\x03 \x01(\x0e2\x15.sublet.v1.DisallowedR\n" +
+	"disallowed\"9\n" +
 	"\x05Ended\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12 \n" +
 	"\x03end\x18\x02 \x01(\v2\x0e.sublet.v1.EndR\x03end\"S\n" +
@@ -2629,12 +2641,13 @@ var file_sublet_link_v1_link_proto_goTypes = []any{
 	nil,                       // 28: sublet.link.v1.Zones.ByAddressEntry
 	(*v1.Resources)(nil),      // 29: sublet.v1.Resources
 	(v1.Refusal)(0),           // 30: sublet.v1.Refusal
-	(*v1.End)(nil),            // 31: sublet.v1.End
-	(v1.Reason)(0),            // 32: sublet.v1.Reason
-	(*v1.Spec)(nil),           // 33: sublet.v1.Spec
-	(*v1.LiveUsage)(nil),      // 34: sublet.v1.LiveUsage
-	(*v1.ExecRequest)(nil),    // 35: sublet.v1.ExecRequest
-	(*v1.ExecResponse)(nil),   // 36: sublet.v1.ExecResponse
+	(v1.Disallowed)(0),        // 31: sublet.v1.Disallowed
+	(*v1.End)(nil),            // 32: sublet.v1.End
+	(v1.Reason)(0),            // 33: sublet.v1.Reason
+	(*v1.Spec)(nil),           // 34: sublet.v1.Spec
+	(*v1.LiveUsage)(nil),      // 35: sublet.v1.LiveUsage
+	(*v1.ExecRequest)(nil),    // 36: sublet.v1.ExecRequest
+	(*v1.ExecResponse)(nil),   // 37: sublet.v1.ExecResponse
 }
 var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	1,  // 0: sublet.link.v1.Frame.hello:type_name -> sublet.link.v1.Hello
@@ -2666,24 +2679,25 @@ var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	14, // 26: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
 	29, // 27: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
 	30, // 28: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	31, // 29: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
-	15, // 30: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
-	29, // 31: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
-	29, // 32: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
-	18, // 33: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
-	2,  // 34: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
-	17, // 35: sublet.link.v1.Order.due:type_name -> sublet.link.v1.Due
-	32, // 36: sublet.link.v1.Due.reason:type_name -> sublet.v1.Reason
-	15, // 37: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
-	33, // 38: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
-	34, // 39: sublet.link.v1.UsageReply.containers:type_name -> sublet.v1.LiveUsage
-	35, // 40: sublet.link.v1.ExecCall.request:type_name -> sublet.v1.ExecRequest
-	36, // 41: sublet.link.v1.ExecReply.response:type_name -> sublet.v1.ExecResponse
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	31, // 29: sublet.link.v1.Answer.disallowed:type_name -> sublet.v1.Disallowed
+	32, // 30: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
+	15, // 31: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
+	29, // 32: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
+	29, // 33: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
+	18, // 34: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
+	2,  // 35: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
+	17, // 36: sublet.link.v1.Order.due:type_name -> sublet.link.v1.Due
+	33, // 37: sublet.link.v1.Due.reason:type_name -> sublet.v1.Reason
+	15, // 38: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
+	34, // 39: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
+	35, // 40: sublet.link.v1.UsageReply.containers:type_name -> sublet.v1.LiveUsage
+	36, // 41: sublet.link.v1.ExecCall.request:type_name -> sublet.v1.ExecRequest
+	37, // 42: sublet.link.v1.ExecReply.response:type_name -> sublet.v1.ExecResponse
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_sublet_link_v1_link_proto_init() }

@@ -1466,6 +1466,11 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disallowed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disallowed))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Refusal != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refusal))
 		i--
@@ -3058,6 +3063,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.Refusal != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refusal))
+	}
+	if m.Disallowed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Disallowed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6836,6 +6844,25 @@ func (m *Answer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Refusal |= v1.Refusal(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disallowed", wireType)
+			}
+			m.Disallowed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Disallowed |= v1.Disallowed(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -86,16 +88,32 @@ func (s *Store) HasChunk(ctx context.Context, storeID string, at ChunkPlace) (bo
 	return has && err == nil, err
 }
 
-// ChunkSize returns a chunk's size, or the largest there is if 0.4.0 stored it.
+// sizeStep is what the size of a copy is rounded up to, if its name has none, as with those of 0.4.0.
+const sizeStep = 256 << 10
+
+// ChunkSize returns a chunk's size, or zero if it has no copy.
 func (s *Store) ChunkSize(ctx context.Context, at ChunkPlace) (int, error) {
 	names, err := s.bucket.List(ctx, string(at))
-	for _, name := range copies(names) {
+	if names = copies(names); err != nil || len(names) == 0 {
+		return 0, err
+	}
+	for _, name := range names {
 		_, text, _ := strings.Cut(name, sizeMark)
 		if size, err := strconv.Atoi(text); err == nil {
 			return size, nil
 		}
 	}
-	return container.MaxChunk, err
+	steps := sort.Search(container.MaxChunk/sizeStep, func(step int) bool {
+		var there []byte
+		if err == nil {
+			there, err = s.getBytes(ctx, at.object(names[0]), int64(step)*sizeStep, 1)
+		}
+		return len(there) == 0
+	})
+	if errors.Is(err, fs.ErrNotExist) { // A sweep is deleting it.
+		return 0, nil
+	}
+	return steps * sizeStep, err
 }
 
 // MarkIdle returns the time of its first call since HasChunk last found the chunk, on any scheduler.

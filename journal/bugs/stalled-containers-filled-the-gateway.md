@@ -19,3 +19,9 @@ With three containers that each stall 1,000 downloads, a real gateway's sockets 
 **Still open.** A container with up to 64 stalled connections is never reset, since a squeezed task has as many. Some dozens of those can still fill the gateway. UDP is not counted.
 
 **Tests.** `TestStalledContainersLeaveRoomInTheirGateway` used to add up the bounds, and now runs the gauge. `TestSeveralContainersStalledConnectionsLeaveTheGatewayToOthers` is on a kernel, with `SUBLET_TEST_STALLS`.
+
+## The bound resets a load that fitted
+
+The independent test of this fix had six tasks each leave 200 downloads unread for 4 s. Two were reset, and ran again, though 0.4.0 finished all.
+With a bound of 384 MiB none was reset in three runs. But the kernel's test above then failed on both paths, and on `tun` the gateway held 476 of its 512 MiB. So the bound stays, and the bug is open.
+`TestStalledConnectionsThatFitInTheGatewayAreNotReset` is expected to fail.

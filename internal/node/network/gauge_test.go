@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"sublet.example/sublet/internal/base/knownbug"
 )
 
 // fillingEnd holds all that it can once its container has stalled, and nothing before.
@@ -77,4 +79,21 @@ func TestStalledContainersLeaveRoomInTheirGateway(t *testing.T) {
 			t.Error("no buffer may grow, though there is room again")
 		}
 	})
+}
+
+func TestStalledConnectionsThatFitInTheGatewayAreNotReset(t *testing.T) {
+	g := newGauge()
+	var all []*gauged
+	for range 5 {
+		c := connectMany(t, g, 200)
+		c.stalled.Store(true)
+		all = append(all, c)
+	}
+	g.look()
+	var broken error
+	for _, c := range all {
+		_, err := must(c.flows.report.read()).outcome()
+		broken = errors.Join(broken, err)
+	}
+	knownbug.Shows(t, "slow-downloaders-are-reset", "gateway reset its connections", broken)
 }

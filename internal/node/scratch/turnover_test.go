@@ -9,11 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 )
 
 // sharedXFS returns a disk on which the container c runs, and another program's file there.
@@ -80,4 +82,14 @@ func TestTheTurnoverOfTheFifthReleaseOpensWhole(t *testing.T) {
 	if err := cmp.Or(err, json.Unmarshal(text, &got)); err != nil || got != (look{turnover{495844, 12}, grant.GiB}) {
 		t.Errorf("got %+v and %v", got, err)
 	}
+}
+
+func TestFilesThatTakeTurnsOnAnXFSBetweenTwoHeartbeatsAreNoFault(t *testing.T) {
+	d, space, other := sharedXFS(t)
+	for range 20 {
+		if err := cmp.Or(unix.Fallocate(int(other.Fd()), 0, 0, int64(32*grant.MiB)), other.Truncate(0)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	knownbug.Shows(t, "xfs-turnover-kills-batch", regexp.QuoteMeta(errFull.Error()), d.Check("c", space, true))
 }

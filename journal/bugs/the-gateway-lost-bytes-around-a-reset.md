@@ -14,3 +14,16 @@ Throwing its writes away without a bound was passed over: a sender that never re
 and then needs over a second is still reset. It is told so.
 
 **Tests.** `TestBytesArriveThoughTheirSenderAbortsAsSoonAsItIsConnected`, `TestAReplyArrivesWholeThoughItsSlowReaderWritesToAServerThatHasClosed`, `TestAnUploadThatTheNodeAbortsIsNotReportedAsDelivered`.
+
+## Writes to a dead server succeeded
+
+The independent test of these fixes had a task leave 300 kB unread, and send 20 rows over 10 s to a server that had reset. Every write succeeded, and so did the task.
+The discarding had a bound in bytes and none in time, and the report already said that nothing was owed.
+
+**Fix.** A task that has written so, and takes none of its reply for 5 s, is reset. That alone would pass a task that exits sooner. So the report says that bytes are owed
+until the reset is sent, and that they were dropped if the task closed first. What comes within 0.1 s of the failure was under way, and counts as refused by its destination.
+The first try missed the close on `tun`, where a reset endpoint is writable, which passed for an empty buffer.
+
+**Cost.** A reader that writes to a closed server, and whose window stays shut for 5 s, is reset before the end of its reply.
+
+**Tests.** Those of `unheard_test.go`. The slow reader's test knew a failed write by a quiet report; it now goes by the flow's removal, and expects the quiet report at the end.

@@ -24,6 +24,7 @@ type flows struct {
 
 	mu             sync.Mutex
 	byID           map[socket]*flow // The newest of each.
+	unheard        map[socket]*flow // Those that are over, though the container still writes.
 	open, owing    int
 	state          state
 	tally, written tally
@@ -51,6 +52,8 @@ type flow struct {
 	whole          bool   // The container will send no more than taken.
 	broken         bool   // No end followed those.
 	owing, closed  bool
+	given          uint32 // While unheard, the stack's highest sequence number.
+	unheard, ended bool   // See [flow.beginUnheard] and [flow.endUnheard].
 	look           *time.Timer
 	pause          time.Duration
 }
@@ -74,7 +77,11 @@ func (s *flows) add(id socket, outer *net.TCPConn) *flow {
 func (s *flows) acknowledge(ip header.Network, segment header.TCP) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f := s.byID[socket{own: addrPort(ip.DestinationAddress(), segment.DestinationPort()), far: addrPort(ip.SourceAddress(), segment.SourcePort())}]
+	id := socket{own: addrPort(ip.DestinationAddress(), segment.DestinationPort()), far: addrPort(ip.SourceAddress(), segment.SourcePort())}
+	if f := s.unheard[id]; f != nil {
+		f.giveLocked(segment.SequenceNumber())
+	}
+	f := s.byID[id]
 	if f == nil || f.whole || segment.Flags().Contains(header.TCPFlagRst) {
 		return
 	}

@@ -43,6 +43,7 @@ func (r *relay) pass(ctx context.Context, own *seat, outer *net.TCPConn, join fu
 	open, closed := context.WithCancel(context.Background())
 	defer closed()
 	p := passage{flow, inner, own, sync.OnceFunc(func() {
+		flow.endUnheard(inner.gone() && !inner.delivered(false))
 		closed()
 		inner.abort()
 		_ = outer.Close()
@@ -76,7 +77,6 @@ func (p passage) up(open, downloading context.Context) {
 		p.flow.all.breakOff(p.flow, sent)
 		<-p.flow.over
 		p.awaitReader(downloading)
-		p.reset()
 		return
 	}
 	p.seat.halfClosed.Store(true)
@@ -105,14 +105,21 @@ func (p passage) noteAbort(err error) {
 	}
 }
 
-// awaitReader follows an upload that has failed. It returns once the container has the rest of its reply, or only goes on writing:
+// awaitReader follows an upload that has failed. It resets the container once that has the rest of its reply, or only goes on writing:
 // that one may never read, and must learn that nothing arrives.
 func (p passage) awaitReader(downloading context.Context) {
 	defer context.AfterFunc(downloading, p.reset)()
 	p.inner.keepAsking()
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer p.reset()
+	sink := unheard{since: time.Now(), note: sync.OnceFunc(func() {
+		p.flow.beginUnheard()
+		watching.Go(func() { p.resetUnlessRead(downloading) })
+	})}
 	for reads := true; reads; {
 		before := p.inner.progress(p.flow)
-		_, ended := io.CopyN(io.Discard, p.inner, mostUnheard)
+		_, ended := io.CopyN(sink, p.inner, mostUnheard)
 		lookUntil(downloading, func(waited time.Duration) bool {
 			reads = ended == nil && p.inner.progress(p.flow) != before
 			return reads || ended == nil && waited >= lastPackets || p.inner.gone()

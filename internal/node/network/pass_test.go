@@ -317,10 +317,13 @@ func TestAReplyArrivesWholeThoughItsSlowReaderWritesToAServerThatHasClosed(t *te
 		abort(server)
 		r.until("a write has failed", func() bool {
 			must(task.Write([]byte("k")))
-			return must(r.flows.report.read()).state() == quiet
+			r.flows.mu.Lock()
+			defer r.flows.mu.Unlock()
+			return len(r.flows.byID) == 0
 		})
 		time.Sleep(2 * lastPackets)
 		r.expect(task, acknowledged, unix.ECONNRESET)
+		r.until("nothing is owed", func() bool { return must(r.flows.report.read()).state() == quiet })
 	})
 }
 

@@ -32,6 +32,9 @@ const (
 // droppedForRoom, at droppedAt, says that a live gateway dropped it. An agent of 0.4.0 takes it for any other value.
 const droppedForRoom = 2
 
+// droppedUnheard is likewise for what was sent to a destination whose reset the container never came to.
+const droppedUnheard = 3
+
 // state is how a container's TCP connections stand.
 type state byte
 
@@ -121,6 +124,7 @@ var (
 	errGatewayDied = errors.New("the node's network gateway died before all that it sent had arrived")
 	errGatewayHung = errors.New("the node's network gateway hung before all that it sent had arrived")
 	errShed        = fmt.Errorf("the node's network gateway reset its connections: over %d of them had stalled, when the gateway's %d MiB for buffers were full", fewStalled, fullAt>>20)
+	errUnheard     = errors.New("it wrote to a connection that its destination had reset, and closed it with replies unread, so it never saw that reset")
 	errUndelivered = errors.New("it had exited, but the end of what it sent over the network could not be delivered")
 )
 
@@ -129,6 +133,8 @@ func (r reading) outcome() (known bool, _ error) {
 	switch s := r.state(); {
 	case r.bytes[droppedAt] == droppedForRoom:
 		return true, errShed
+	case r.bytes[droppedAt] == droppedUnheard:
+		return true, errUnheard
 	case r.bytes[droppedAt] != 0:
 		return true, errGatewayDied
 	case s == quiet, s == finished:

@@ -121,8 +121,8 @@ func (c stackConn) gone() bool {
 
 // delivered has no count of what is unacknowledged to go by. But a buffer of one byte has room only when it is empty.
 func (c stackConn) delivered(ended bool) bool {
-	if ended {
-		return c.state() == tcp.StateFinWait2
+	if now := c.state(); ended || now == tcp.StateError {
+		return now == tcp.StateFinWait2
 	}
 	c.endpoint.SocketOptions().SetSendBufferSize(1, true)
 	return c.endpoint.Readiness(waiter.WritableEvents)&waiter.WritableEvents != 0

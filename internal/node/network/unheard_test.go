@@ -1,0 +1,62 @@
+//go:build linux
+
+package network
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+)
+
+// writeToTheDead returns a task's connection, with a reply unread, on which the gateway has discarded a row.
+func (r *rig) writeToTheDead() *net.TCPConn {
+	task, server := r.call()
+	r.send(server, acknowledged)
+	abort(server)
+	r.until("a row is discarded", func() bool {
+		must(task.Write([]byte("row")))
+		r.flows.mu.Lock()
+		defer r.flows.mu.Unlock()
+		return len(r.flows.byID) == 0 && r.flows.state == owing
+	})
+	return task
+}
+
+func (r *rig) awaitOutcome() (err error) {
+	r.until("the outcome is known", func() (known bool) {
+		known, err = must(r.flows.report.read()).outcome()
+		return known && r.seated() == 0 && !errors.Is(err, errGatewayDied) // The holder of a report's lock sees none.
+	})
+	return err
+}
+
+func TestASlowSenderThatNeverReadsLearnsOfAReset(t *testing.T) {
+	onBothPaths(t, func(_ *testing.T, r *rig) {
+		task := r.writeToTheDead()
+		r.until("a write fails", func() bool {
+			_, err := task.Write([]byte("row"))
+			return err != nil
+		})
+	})
+}
+
+func TestDiscardedWritesAreNotReportedAsDeliveredIfTheirSenderNeverCameToTheReset(t *testing.T) {
+	onBothPaths(t, func(t *testing.T, r *rig) {
+		_ = r.writeToTheDead().Close()
+		if err := r.awaitOutcome(); !errors.Is(err, errUnheard) {
+			t.Errorf("the report says: %v", err)
+		}
+	})
+}
+
+func TestTheExitOfAWriterThatTookItsWholeReplyStands(t *testing.T) {
+	onBothPaths(t, func(t *testing.T, r *rig) {
+		task := r.writeToTheDead()
+		must(io.ReadFull(task, make([]byte, acknowledged)))
+		_ = task.Close()
+		if err := r.awaitOutcome(); err != nil {
+			t.Error(err)
+		}
+	})
+}

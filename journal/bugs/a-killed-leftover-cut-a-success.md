@@ -40,7 +40,11 @@ The independent test of data found the first and the last of these, and a readin
 | A daemon that opened a named output for each line was killed after 5 s | A change to a named output counts as work, in those 5 s and in the last 30 |
 | The worker with a `Manager` passed again if a shell or `timeout` waited for it | Every process above the listener must be waiting for a child |
 
-So a server that logs through a pipe every few seconds now fails its task, as one that prints did.
+That failed finished work beside `server | tee log >&2 &`, as the independent test of these fixes showed. A fed filter now counts only if some filter can write to standard output or a named output,
+or there is a daemon that serves nobody. Asking the fed filter alone would miss `sort | cat` and `(sort >rows; cat rows)`. The stories are `teed`, `prefixed`, `chained`, `staged` and `gathered`.
+The first try failed where the two streams are one pipe, which every filter then holds as its standard error (`mixed`). There `tee log >&2` does print to standard output, and still fails its task.
+
+A server with only a Unix socket still fails its task if `node` spawned it. That parent waits in `epoll`, as a worker with a helper may.
 
 ## A quiet worker that listens
 

@@ -110,6 +110,7 @@ s.bind("socket")
 s.listen()
 `
 	python := func(program string) string { return "echo data >out; /usr/bin/python3 -c '" + program + "' &" }
+	const logs = "/usr/bin/python3 -c '" + listens + "while True: print(1, flush=True); time.sleep(7)' | "
 	stories := map[container.ID]struct {
 		script, output, listed string
 		cause                  container.Cause // Zero for an exit that stands.
@@ -131,6 +132,12 @@ s.listen()
 		"feeding":    {"setsid sh -c 'while sleep 1; do echo row; done' 2>/dev/null | sort >out &", "out", "sort", stillOpen},
 		"appending":  {": >out; " + daemon("while sleep 0.2; do echo row >>out; done"), "out", "sh", stillOpen},
 		"sorted":     {"(/usr/bin/python3 -c '" + listens + "while True: print(1, flush=True); time.sleep(1)' | sort; :) &", "", "python3", stillOpen},
+		"teed":       {logs + "tee log >&2 &", "", "python3", 0},
+		"prefixed":   {": >out; " + logs + "sed s/^/db/ >log &", "out", "python3", 0},
+		"mixed":      {logs + "sed s/^/db/ >log &", "", "python3", 0},
+		"chained":    {logs + "sort | cat &", "", "python3", stillOpen},
+		"staged":     {logs + "(sort >rows; cat rows) &", "", "python3", stillOpen},
+		"gathered":   {": >out; setsid sh -c 'while sleep 1; do echo row; done' 2>/dev/null | sh -c 'sort >rows; mv rows out' >/dev/null &", "out", "sh", stillOpen},
 		"managed":    {"(" + python("import os, time\nif os.fork(): time.sleep(1000)\n"+listens+"s.accept()") + " wait) &", "", "python3", stillOpen},
 		"fed":        {": >log; echo | tail -f log &", "", "tail", 0},
 		"asleep":     {python("import time; time.sleep(1000); print(1)"), "out", "python3", stillOpen},
@@ -153,7 +160,7 @@ s.listen()
 			continue
 		}
 		s := shell(story.script)
-		s.SplitStderr, s.PackOutputs, s.Outputs, s.Deadline = true, true, strings.Fields(story.output), time.Hour
+		s.SplitStderr, s.PackOutputs, s.Outputs, s.Deadline = id != "mixed", true, strings.Fields(story.output), time.Hour
 		r.start(id, s)
 	}
 	failed := shell("sleep 1000 >out & exit 42")

@@ -2,7 +2,13 @@
 
 package proc
 
-import "github.com/prometheus/procfs"
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/prometheus/procfs"
+)
 
 // BytesRead returns how much a process has read, from pipes too.
 func BytesRead(pid int) (uint64, error) {
@@ -26,4 +32,15 @@ func (f Family) OnlyAwaited(member, eldest int) bool {
 		}
 	}
 	return false
+}
+
+// MayHoldBesidesStderr reports whether a process may have a file open as anything but its standard error. It calls pace before each file.
+func MayHoldBesidesStderr(pid int, file Inode, pace func()) bool {
+	dir := fmt.Sprintf("/proc/%d/fd/", pid)
+	fds, err := os.ReadDir(dir)
+	return err != nil && !IsGone(err) || slices.ContainsFunc(fds, func(fd os.DirEntry) bool {
+		pace()
+		open, err := InodeOf(dir + fd.Name())
+		return fd.Name() != "2" && (open == file || err != nil && !IsGone(err))
+	})
 }

@@ -67,19 +67,45 @@ func (l *leftoverLooker) idle() (pids []int) {
 		return was && now.read[pid] != before && proc.AwaitsPipe(pid)
 	}
 	execs := l.status().ExecSessions()
+	var fed, feedMatters bool
 	for eldest, f := range now.families {
 		switch session, _ := unix.Getsid(eldest); { // One that has gone has none.
 		case slices.Contains(execs, session): // Its output is not the task's.
 			pids = append(pids, f.PIDs...)
-		case f.CPU-l.halfway.families[eldest].CPU > idleCPU, slices.ContainsFunc(f.PIDs, isFed):
+			continue
+		case f.CPU-l.halfway.families[eldest].CPU > idleCPU:
 			return nil
 		case l.onlyStandsBy(eldest, f):
 			pids = append(pids, f.PIDs...)
 		case slices.ContainsFunc(f.Childless, func(pid int) bool { return !proc.AwaitsPipe(pid) }):
 			return nil
 		}
+		fed, feedMatters = fed || slices.ContainsFunc(f.PIDs, isFed), feedMatters || l.mayPipeResult(eldest, f)
+	}
+	if fed && feedMatters {
+		return nil
 	}
 	return pids
+}
+
+// mayPipeResult reports whether a family gives reason to take what passes through the leftovers' pipes for more than a server's log.
+// Any filter may feed any other. A daemon that serves nobody may be a worker, whose filter opens an output only at the end.
+func (l *leftoverLooker) mayPipeResult(eldest int, f proc.Family) bool {
+	if l.isServer(eldest, f) {
+		return slices.ContainsFunc(f.PIDs, func(pid int) bool { return proc.AwaitsPipe(pid) && l.mayWriteResult(pid) })
+	}
+	return l.areIdleDaemons(f.PIDs) || slices.ContainsFunc(f.PIDs, proc.AwaitsPipe) && slices.ContainsFunc(f.PIDs, l.mayWriteResult)
+}
+
+// mayWriteResult reports whether a process can write to standard output or a named output, or might yet make one.
+func (l *leftoverLooker) mayWriteResult(pid int) bool {
+	results, all := l.namedOutputs(pid)
+	stdout, err := proc.InodeOf(l.Folder.Path(output.StdoutFIFO))
+	if err != nil || !all || proc.MayHoldBesidesStderr(pid, stdout, l.pay) { // The two streams may be one pipe.
+		return true
+	}
+	open, err := l.openForWriting(pid, results)
+	return open != "" || err != nil
 }
 
 // onlyStandsBy reports whether a family that is quiet has no work of its own to finish: it is a server, an idle daemon, or a lone `sleep` or `tail -f`.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 
+	"sublet.example/sublet/internal/base/durable"
 	"sublet.example/sublet/internal/batch/queue/store"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -16,10 +17,10 @@ import (
 // noteCopied records how far a database came without this folder's log.
 func (o *Options) noteCopied(head *pb.Head) error {
 	scratch := o.path(copiedFile + scratchSuffix)
-	if err := errors.Join(os.WriteFile(scratch, strconv.AppendUint(nil, head.GetSequence(), 10), 0o600), syncPath(scratch)); err != nil {
+	if err := errors.Join(os.WriteFile(scratch, strconv.AppendUint(nil, head.GetSequence(), 10), 0o600), durable.Sync(scratch)); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(scratch, o.path(copiedFile)), syncPath(o.Dir))
+	return errors.Join(os.Rename(scratch, o.path(copiedFile)), durable.Sync(o.Dir))
 }
 
 // checkLog is for a leader that has applied all of its log.
@@ -35,7 +36,7 @@ func (r *replica) checkLog() error {
 		return err
 	}
 	// As a follower it would skip the next leader's changes, and so it must not start again.
-	return errors.Join(o.mismatched(), os.WriteFile(o.path(mismatchedFile), nil, 0o600), syncPath(o.Dir))
+	return errors.Join(o.mismatched(), os.WriteFile(o.path(mismatchedFile), nil, 0o600), durable.Sync(o.Dir))
 }
 
 func (o *Options) mismatched() error {

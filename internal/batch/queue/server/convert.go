@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"sublet.example/sublet/client"
+	"sublet.example/sublet/internal/base/durable"
 	"sublet.example/sublet/internal/batch/queue/store"
 )
 
@@ -61,5 +62,5 @@ func Convert(dir, pool string, log *slog.Logger) error {
 		return err
 	}
 	o.Logger.Info("converted the queue of release 0.1.0", "dir", o.Dir)
-	return errors.Join(os.RemoveAll(folder), syncPath(o.Dir))
+	return errors.Join(os.RemoveAll(folder), durable.Sync(o.Dir))
 }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/durable"
 	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/mono"
@@ -107,7 +108,7 @@ func (s *Scheduler) fetch(ctx context.Context, least *pb.Head, dir string) error
 			s.options.Logger.Info("copying the queue, since this folder is empty or old", "from", peer.Name)
 			err := s.fetchFrom(ctx, peer, least, dir+scratchSuffix)
 			if err == nil {
-				return errors.Join(os.Rename(dir+scratchSuffix, dir), syncPath(s.options.Dir))
+				return errors.Join(os.Rename(dir+scratchSuffix, dir), durable.Sync(s.options.Dir))
 			}
 			if _, local := errors.AsType[*fs.PathError](err); local {
 				return errors.Join(fmt.Errorf("write the copy of the queue: %w", err), os.RemoveAll(dir+scratchSuffix))
@@ -148,7 +149,7 @@ func (s *Scheduler) fetchFrom(ctx context.Context, peer raftlog.Peer, least *pb.
 			return err
 		}
 		if header.Name == copyEnd {
-			return syncPath(dir)
+			return durable.Sync(dir)
 		}
 		file, err := os.OpenFile(filepath.Join(dir, filepath.Base(header.Name)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/durable"
 	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/internal/raftlog"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -157,25 +158,17 @@ func (r *replica) found() error {
 		return fmt.Errorf("start the queue's log in %s: %w", o.Dir, err)
 	}
 	r.head.Store(head)
-	return errors.Join(os.Remove(o.path(foundingFile)), syncPath(o.Dir))
+	return errors.Join(os.Remove(o.path(foundingFile)), durable.Sync(o.Dir))
 }
 
 func markFounding(o *Options) error {
-	return errors.Join(os.WriteFile(o.path(foundingFile), nil, 0o600), syncPath(o.Dir), syncPath(filepath.Dir(filepath.Clean(o.Dir))))
+	return errors.Join(os.WriteFile(o.path(foundingFile), nil, 0o600), durable.Sync(o.Dir), durable.Sync(filepath.Dir(filepath.Clean(o.Dir))))
 }
 
 // exists says yes when it can't tell, so that nothing is founded over a queue that can't be seen.
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }
 
 func diskSpace(dir string) (free, size grant.Bytes, err error) {

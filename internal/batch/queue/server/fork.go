@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"sublet.example/sublet/internal/base/durable"
 	"sublet.example/sublet/internal/batch/queue/store"
 )
 
@@ -23,7 +24,7 @@ func (r *replica) MoveTo(aside string) error {
 	defer r.applying.Unlock()
 	o := r.options
 	dir := o.path(databaseFolder)
-	if err := errors.Join(r.swap(nil), os.Rename(dir, filepath.Join(aside, databaseFolder)), syncPath(aside), syncPath(o.Dir)); err != nil {
+	if err := errors.Join(r.swap(nil), os.Rename(dir, filepath.Join(aside, databaseFolder)), durable.Sync(aside), durable.Sync(o.Dir)); err != nil {
 		return err
 	}
 	s, err := store.Open(o.files, dir, o.Logger)

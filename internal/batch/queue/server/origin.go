@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"sync/atomic"
+
+	"sublet.example/sublet/internal/base/durable"
 )
 
 // originFile holds its own identity on its file system, which no copy of it has.
@@ -52,7 +54,7 @@ func (o *origin) settle(path string) error {
 		return err
 	}
 	identity, err := identityOf(scratch)
-	if err := errors.Join(err, os.WriteFile(scratch, []byte(identity), 0o600), syncPath(scratch)); err != nil {
+	if err := errors.Join(err, os.WriteFile(scratch, []byte(identity), 0o600), durable.Sync(scratch)); err != nil {
 		return err
 	}
 	o.copied.Store(false)

@@ -138,7 +138,7 @@ func (s *site) keepUsersBusy() func() {
 	) & users+=" $!"; done`, task))
 	return func() {
 		out := s.sh("touch stop; wait $users; cat users.out")
-		out = regexp.MustCompile(`sublet: task \d+ is waiting for a node with room\n`).ReplaceAllString(out, "") // That is only time.
+		out = regexp.MustCompile(`sublet: task \d+ is waiting for a node with room; 'sublet explain task \d+' says why\n`).ReplaceAllString(out, "") // That is only time.
 		files := must(filepath.Glob(n.File("task-*")))
 		s.t.Logf("meanwhile, users ran %d tasks", len(files))
 		if len(files) == 0 || out != strings.Repeat("ran\n", len(files)) {

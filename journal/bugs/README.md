@@ -121,6 +121,7 @@
 - [A reset overtook an acknowledged upload](a-reset-overtook-an-upload.md)
 - [An agent that restarted while its mount was gone dropped a save](a-restart-with-the-mount-gone-dropped-a-save.md)
 - [A pod that its kubelet tried to start again was awaited for ever](a-restarting-pod-was-awaited-for-ever.md)
+- [A restore misjudged a group's members](a-restore-misjudged-a-groups-members.md)
 - [A restore of the ledger counted old ends as new](a-restore-raised-work-lost.md)
 - [A restore gives a failed task one more try](a-restore-reruns-a-failed-task.md)
 - [A restore that the ledger could not see raised no alert](a-restore-that-the-ledger-could-not-see.md)
@@ -134,6 +135,7 @@
 - [`sublet logs` said that a running pod's output was gone](a-running-pods-output-was-called-gone.md)
 - [A salvage converted the folder that it read](a-salvage-converted-its-source.md)
 - [A scheduler with no broker looked well](a-scheduler-without-brokers-looked-well.md)
+- [A second restore cancelled a step](a-second-restore-cancelled-a-step.md)
 - [A second rollback went unnoticed](a-second-rollback-went-unnoticed.md)
 - [A secret replaced an input](a-secret-replaced-an-input.md)
 - [A service with a high score outranked the decoy](a-service-outranked-the-decoy.md)
@@ -151,6 +153,7 @@
 - [A start that crossed an agent's restart was reported lost](a-start-crossed-an-agents-restart.md)
 - [A new submission mended only a few damaged chunks](a-submission-mended-few-chunks.md)
 - [The test of two teams failed when its surge cost no work](a-surge-that-cost-nothing.md)
+- [An agent overwrote the id of a store that was put back](a-swap-overwrote-the-stores-id.md)
 - [A port that was taken cost a task its whole network](a-taken-port-cost-a-task-its-network.md)
 - [A takeover reset a task's counts, a dead node held every collector, and refusals wrote to the CA's file](a-takeover-forgave-a-tasks-strikes.md)
 - [After a takeover, a group's last pod waited for peers that had finished](a-takeover-forgot-a-groups-finished-pods.md)
@@ -188,6 +191,7 @@
 - [An inner mount hid nothing](an-inner-mount-hid-nothing.md)
 - [An input took an image's folder from its users](an-input-took-an-images-folder.md)
 - [`run` said that it had cancelled a task that ran on](an-interrupt-in-an-outage-left-the-task.md)
+- [A broker of 0.4.0 passed on a refusal that no scheduler knew](an-old-broker-passed-on-an-unknown-refusal.md)
 - [An old disk voted for no new member](an-old-disk-voted-for-no-new-member.md)
 - [An old output with `{index}` in its name could not be read](an-old-output-named-index-was-unreadable.md)
 - [An older scheduler ran another job than was submitted](an-older-scheduler-ran-another-job.md)
@@ -303,6 +307,7 @@
 - [`ok-to-stop` missed a cut between the followers](ok-to-stop-missed-a-cut.md)
 - [`ok-to-stop` passed over a dead newcomer](ok-to-stop-passed-over-a-dead-newcomer.md)
 - [A returning node saved an old checkpoint over a newer one](old-checkpoint-replaces-new.md)
+- [Small chunks of 0.4.0 filled a team's quota](old-chunks-filled-the-quota.md)
 - [After a rollback, a member of 0.2.0 stops at its next restart](old-member-dies-after-rollback.md)
 - [Older nodes ignored a spec's new fields](older-nodes-ignored-fields.md)
 - [One 503 from S3 let an old checkpoint replace a newer one](one-503-lifted-the-fence.md)
@@ -395,6 +400,7 @@
 - [The audit's judge and the checker were too kind](the-judges-were-too-kind.md)
 - [Copying a job's output sent the queue's lead round](the-lead-went-round.md)
 - [The manual contradicted itself in 21 places](the-manual-contradicted-itself.md)
+- [The manual's test no longer knew the notice of a wait](the-manuals-test-missed-a-longer-notice.md)
 - [A failure of the node's disk was reported as "the store failed"](the-nodes-disk-was-called-the-store.md)
 - [The node's tests had been made kinder](the-nodes-tests-were-made-kinder.md)
 - [Small wrong answers at the queue's limits and defaults](the-queues-limits-and-defaults.md)

@@ -791,6 +791,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disallowed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disallowed))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.EndedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedAt))
 		i--
@@ -1239,6 +1246,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.EndedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EndedAt))
+	}
+	if m.Disallowed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Disallowed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3715,6 +3725,25 @@ func (m *Record) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disallowed", wireType)
+			}
+			m.Disallowed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Disallowed |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

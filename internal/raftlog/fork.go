@@ -98,6 +98,28 @@ func (s Standing) unshared(all []Standing, members []Peer, keeper string) bool {
 	return 2*lacking > votersAmong(members, all)
 }
 
+// poolCommitted gives each member what the others know to be committed of its log. Each notes that in its own time.
+func poolCommitted(all []Standing) []Standing {
+	pooled := slices.Clone(all)
+	for i, s := range all {
+		if s.History == nil {
+			continue
+		}
+		h := *s.History
+		for _, o := range all {
+			if o.History == nil || o.Cluster != s.Cluster {
+				continue
+			}
+			index := min(o.History.Committed, h.Last.Index)
+			if own, other := h.from(index), o.History.from(index); len(own) > 0 && len(other) > 0 && own[0] == other[0] && own[0].ID > unmarkedReign {
+				h.Committed = max(h.Committed, index)
+			}
+		}
+		pooled[i].History = &h
+	}
+	return pooled
+}
+
 // outvotedLocked returns the other members whose disks count as empty, or errForked if this one's does.
 func (g *gate) outvotedLocked(own Standing) (names []string, _ error) {
 	members, all := append(g.namedLocked(own), Peer{Name: g.self}), []Standing{own}
@@ -106,6 +128,7 @@ func (g *gate) outvotedLocked(own Standing) (names []string, _ error) {
 			all = append(all, a)
 		}
 	}
+	all = poolCommitted(all)
 	var rest []Standing
 	for i, s := range all {
 		switch {

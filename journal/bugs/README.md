@@ -71,6 +71,7 @@
 - [A kubelet that died in a container's start failed the pod's Job](a-kubelets-death-failed-a-job.md)
 - [A pod that its kubelet evicted completed its Job](a-kubelets-eviction-completed-a-job.md)
 - [A group with nine pods for one node never started](a-large-group-of-pods-never-started.md)
+- [A late note of a commit left all members waiting for a person](a-late-note-of-a-commit-stopped-the-cluster.md)
 - [A late request undid a secret, a retry or a stop](a-late-request-undid-a-later-one.md)
 - [A stop that was held up undid a later resume](a-late-stop-undid-a-resume.md)
 - [After a restore, a later step ran beside the first](a-later-step-ran-beside-the-first.md)

@@ -15,3 +15,12 @@ late takes its machine to be unwatched, so the likely rest is that the bench's a
 | After | 2.9, 3.4, 3.9 |
 
 **Test.** None fails without the fix, since it changes only time. `BenchmarkRace` in `internal/node/reclaim` measures it.
+
+**In real time**, on a machine of 32 cores that ran nothing else, the two versions took turns. The new one also has the later fixes that lend less.
+
+| After 50 s | 0.4.0 | Now |
+| --- | --- | --- |
+| Killed | 6,767, 8,775, 8,970 | 8,128, 13,550, 11,232 |
+| Batch's cores, in thousands | 241, 223, 249 | 221, 210, 214 |
+
+So most of the regression is gone, but not all. On a machine whose host was busy, two runs killed 31,102 and 46,931, and one of 0.4.0 killed 108,503.

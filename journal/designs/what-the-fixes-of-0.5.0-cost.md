@@ -16,3 +16,19 @@
 | A new connection, µs | A timer, and a wait for delivery | 1084, 1132, 1190 | 1158, 1393, 1233 |
 
 All ranges overlap, so these runs show no cost. They can't rule one out either: the queue's median is a quarter lower, and a new connection's 9% higher. The kill path and the agent's surveys were not timed.
+
+## Refused lanes, guests and repeats
+
+0.4.0 and 3619eb7f took turns on 32 cores, three times. These are microseconds for each operation.
+
+| Benchmark | 0.4.0 | After |
+| --- | --- | --- |
+| `placement`: `Shapes/one` | 0.63, 0.70, 0.85 | 0.66, 0.77, 0.84 |
+| `Shapes/kinds` | 4.5, 4.6, 4.4 | 4.1, 5.2, 4.8 |
+| `Shapes/priorities` | 3.3, 3.5, 3.8 | 3.5, 3.4, 3.6 |
+| `Shapes/sizes` | 37, 50, 41 | 34, 37, 44 |
+| `broker`: `Renewal` | 1.4, 1.9, 1.8 | 1.2, 1.2, 1.4 |
+| `ShrinkToFeed` | 2.2, 2.1, 2.0 | 2.0, 1.9, 1.6 |
+| `Container` | 6.7, 5.7, 8.6 | 6.0, 5.5, 6.3 |
+
+All ranges overlap. The gateway's gauge and the executor's new pickling were not timed.

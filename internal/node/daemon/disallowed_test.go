@@ -11,7 +11,7 @@ import (
 )
 
 func TestAnAgentSaysWhichPartOfASpecItRefuses(t *testing.T) {
-	c := newClusterOn(t, linuxtest.NewNodeOf(t, 2, 3*grant.GiB))
+	c := newCluster(t, 2)
 	c.launch()
 	for want, spec := range map[container.Disallowed]container.Spec{
 		container.ItsImage: {Image: "registry.example/job:1"},

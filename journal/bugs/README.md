@@ -410,6 +410,7 @@
 - [The stop switch lost to a stream of cordons](the-stop-switch-lost-to-cordons.md)
 - [The stop switch was refused when operators had no calls left](the-stop-switch-was-refused.md)
 - [The guest of the systemd test had nothing to lend](the-systemd-guest-had-nothing-to-lend.md)
+- [The test of a taken port raced twice](the-test-of-a-taken-port-raced.md)
 - [The promise of a third had been narrowed](the-third-was-narrowed.md)
 - [Three commands exited 0 in silence with something missing](three-commands-passed-with-something-missing.md)
 - [A rollback reopened a stopped pool's nodes, a lagging scheduler looked well, and a restore revived tokens](three-leads-on-the-operators-tools.md)

@@ -167,10 +167,16 @@ func TestATaskWhosePortWasTakenHasItsNetworkAndThenThePortAgain(t *testing.T) {
 		return service != nil
 	})
 	c.launch()
+	linuxtest.Eventually(t, "a new gateway has its other port", func() bool { // A call from before then is reset with the old ones.
+		return strings.Contains(string(sure(os.ReadFile("/proc/thread-self/net/unix"))), "@sublet/port/")
+	})
 	c.Signal("taken")
 	c.hear("server", "waiting for never")
 	_ = service.Close()
-	linuxtest.Eventually(t, "it is reached again", func() bool { return dialAndEcho(address, 1<<10) == nil })
+	linuxtest.Eventually(t, "it is reached again", func() bool {
+		conn, err := w.dialFromFar(address, time.Minute) // A dial from the node can draw that very port, and hold it for a minute.
+		return err == nil && echoAll(conn, 1<<10) == nil
+	})
 }
 
 func TestAPortOnTheNodesOwnNetworkIsNoneThatACallCouldTake(t *testing.T) {

@@ -1,8 +1,8 @@
 package raftlog_test
 
 import (
-	"io/fs"
-	"os"
+	"bytes"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,12 +13,12 @@ import (
 	"sublet.example/sublet/internal/raftlog"
 )
 
-// stall holds the first sync that a member makes while it writes a snapshot.
+// stall holds a member's first sync of a snapshot. Those of its log and its label go on.
 func stall(t *testing.T, c *membertest.Cluster, name string) (await, release func()) {
 	var stalled atomic.Bool
 	released := make(chan struct{})
 	c.OnSync(name, func() {
-		if unfinished, _ := fs.Glob(os.DirFS(c.Dir(name)), "snapshots/*.tmp"); len(unfinished) > 0 && stalled.CompareAndSwap(false, true) {
+		if bytes.Contains(debug.Stack(), []byte("raftlog.(*sink)")) && stalled.CompareAndSwap(false, true) {
 			<-released
 		}
 	})

@@ -167,6 +167,7 @@
 - [A termination message reached viewers](a-termination-message-reached-viewers.md)
 - [A test of `policy set` counted nodes that were still changing pool](a-test-counted-nodes-that-were-changing-pool.md)
 - [A test of the audit now and then killed itself](a-test-of-the-audit-killed-itself.md)
+- [A test stalled the wrong sync](a-test-stalled-the-wrong-sync.md)
 - [A pod whose second container missed a frozen plugin ran for ever](a-thawed-plugin-hid-a-lost-container.md)
 - [A node that thawed during a restore took a later attempt's mark](a-thawed-restore-took-the-mark.md)
 - [A node that was paused in its last sync replaced a newer checkpoint](a-thawed-sync-replaced-a-checkpoint.md)

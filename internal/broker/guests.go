@@ -107,6 +107,16 @@ func longer(a, b grant.Lease) grant.Lease {
 	return grant.Lease{Hold: max(a.Hold, b.Hold), Expiry: max(a.Expiry, b.Expiry)}
 }
 
+// sharesLease reports whether the node's lease is another pool's too. A stray has no pool, and no part in it.
+func (l *Link) sharesLease() bool {
+	for _, p := range l.guests {
+		if p != nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *Core) deadlines(now mono.Time, l *Link) (due []link.Due) {
 	if l.phase == doubted {
 		return c.fitDeadlines(l)
@@ -114,11 +124,14 @@ func (c *Core) deadlines(now mono.Time, l *Link) (due []link.Due) {
 	if len(l.guests) == 0 {
 		return nil
 	}
+	shared := l.sharesLease()
 	for i := range l.tenants {
 		id := l.tenants[i].id
 		p, guest := l.guests[id]
 		if !guest {
-			p = l.pool
+			if p = l.pool; !shared {
+				continue
+			}
 		}
 		if within, why := c.deadlineIn(now, p, l); why != 0 {
 			due = append(due, link.Due{ID: id, Within: max(0, within), Reason: why})

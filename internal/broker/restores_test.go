@@ -152,3 +152,15 @@ func TestALedgerThatFindsItsDisksPutBackDoubtsTheSessionsThatItGaveMeanwhile(t *
 		t.Errorf("it doubts those above %d, and gave %d before and %d meanwhile", opened.DoubtedAbove, before.Number, meanwhile.Number)
 	}
 }
+
+// A keeper takes any such deadline for that of a pool with a short lease, and would kill all batch when the agent is next late.
+func TestAStrayBringsNoDeadlineToTheContainersBesideIt(t *testing.T) {
+	w := newBoundedWorld(t)
+	n := w.connect(0, hello("n"))
+	n.runs("kept")
+	w.ledger.Restart(8, 0)
+	w.run(2 * time.Second) // The scheduler has yet to open a session.
+	n = n.relink(0, "kept", "forgotten")
+	n.wantDue("forgotten", container.Stopped, w.now, 0, 2*time.Second)
+	n.wantDue("kept", 0, w.now, 0, 0)
+}

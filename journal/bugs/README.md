@@ -71,6 +71,7 @@
 - [A kubelet that died in a container's start failed the pod's Job](a-kubelets-death-failed-a-job.md)
 - [A pod that its kubelet evicted completed its Job](a-kubelets-eviction-completed-a-job.md)
 - [A group with nine pods for one node never started](a-large-group-of-pods-never-started.md)
+- [An agent that is often late starves batch, and blamed the services](a-late-agent-starves-batch.md)
 - [A late note of a commit left all members waiting for a person](a-late-note-of-a-commit-stopped-the-cluster.md)
 - [A late request undid a secret, a retry or a stop](a-late-request-undid-a-later-one.md)
 - [A stop that was held up undid a later resume](a-late-stop-undid-a-resume.md)
@@ -152,6 +153,7 @@
 - [One changed bit in a snapshot's index dropped acknowledged writes](a-snapshots-index-had-no-checksum.md)
 - [A sound backup of the queue was called damaged](a-sound-backup-was-called-damaged.md)
 - [A start that crossed an agent's restart was reported lost](a-start-crossed-an-agents-restart.md)
+- [After a restore, a late agent lost the containers that the backup knew](a-stray-shortened-its-neighbours-lease.md)
 - [A new submission mended only a few damaged chunks](a-submission-mended-few-chunks.md)
 - [The test of two teams failed when its surge cost no work](a-surge-that-cost-nothing.md)
 - [An agent overwrote the id of a store that was put back](a-swap-overwrote-the-stores-id.md)
@@ -304,7 +306,7 @@
 - [No container could start on arm64](no-start-on-arm64.md)
 - [`policy set` took nodes out of a pool whose stop was in the policy](nodes-left-a-written-stop.md)
 - [Pods with an anti-affinity kept each other off an idle node for 5 minutes](nominees-blocked-each-other.md)
-- [Beside another NRI plugin, the holds of pods add up (open)](nri-holds-add-up.md)
+- [Beside another NRI plugin, the holds of pods added up](nri-holds-add-up.md)
 - [The NRI plugin could stay disconnected for good](nri-plugin-stayed-disconnected.md)
 - [`ok-to-stop` missed a cut between the followers](ok-to-stop-missed-a-cut.md)
 - [`ok-to-stop` passed over a dead newcomer](ok-to-stop-passed-over-a-dead-newcomer.md)
@@ -406,7 +408,7 @@
 - [A failure of the node's disk was reported as "the store failed"](the-nodes-disk-was-called-the-store.md)
 - [The node's tests had been made kinder](the-nodes-tests-were-made-kinder.md)
 - [Small wrong answers at the queue's limits and defaults](the-queues-limits-and-defaults.md)
-- [A container that succeeds while containerd is down runs again](the-runtime-loses-an-exit-code.md)
+- [A container that succeeded while containerd was down was restarted](the-runtime-loses-an-exit-code.md)
 - [The audit's short run put its nodes on cores that were not its own](the-short-audit-shared-its-cores.md)
 - [The stop switch lost to a stream of cordons](the-stop-switch-lost-to-cordons.md)
 - [The stop switch was refused when operators had no calls left](the-stop-switch-was-refused.md)
@@ -415,7 +417,7 @@
 - [The promise of a third had been narrowed](the-third-was-narrowed.md)
 - [Three commands exited 0 in silence with something missing](three-commands-passed-with-something-missing.md)
 - [A rollback reopened a stopped pool's nodes, a lagging scheduler looked well, and a restore revived tokens](three-leads-on-the-operators-tools.md)
-- [Throttled batch holds up a service behind a lock of the kernel's](throttled-batch-holds-locks.md)
+- [Throttled batch held up a service behind a lock of the kernel's](throttled-batch-holds-locks.md)
 - [Times in a policy were misread](times-in-a-policy-were-misread.md)
 - [With `network: tun`, a reset passed for an end](tun-took-a-reset-for-an-end.md)
 - [The audit broke `notice-given` and `keeper-restores-memory`, once each](two-breaks-in-the-audit.md)

@@ -18,7 +18,7 @@ Each test was seen to fail: on the parent of its fix where that is given, and ot
 | A torn file of the agent's | `TestAnAgentStartsWhicheverOfItsFilesIsTorn` | It does not start |
 | The queue's folder is lost or cut | `TestALostOrOldFolderRaisesTheAlarm`, `TestALoneSchedulerDoesNotStartOnPartOfItsFolder` | No alarm; it starts with 0 of 22 tasks |
 | The same, with three | `TestEachTaskRunsOnceWhileEachLeaderLosesItsDiskOrGetsAnOldOne` | With tasks left out of the log, they are lost |
-| The ledger's disks are put back | `TestALedgerPutBackFromASnapshotIsNoticed`, `TestWhenTheLedgersDisksArePutBackTheSchedulerListsAfresh` | Unnoticed, and no work starts |
+| The ledger's disks are put back | `TestALedgerPutBackFromASnapshotIsNoticed`, `TestWhenTheLedgerGoesBack` | Unnoticed, and no work starts |
 | Many shapes | `TestWhatAPlacementLooksAtDoesNotGrowWithTheShapes` | 30,000 are scanned |
 | A slow takeover | `TestAStandbyReadsNothingWhenItTakesOver` | It reads the database |
 | A restart reads every spec | `TestARestartReadsNoSpecAndNeedsNoRoom` | All are in memory |

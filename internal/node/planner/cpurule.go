@@ -100,6 +100,10 @@ func (p *idleOnly) plan() cpuPlan { return cpuPlan{p.offer.offer, p.offer.heldBa
 
 // tooLittleForAll is the detail of an eviction that is to speed up the other containers.
 func tooLittleForAll(m *second, b batch, d *Decision) string {
+	if m.allowed < min(m.available, b.held.cpu)/3 {
+		return fmt.Sprintf("services left %.1f cores, but batch was held to %.1f of the %.1f that it requested, under a third, as the agent was late or a service seemed hurt",
+			m.available, m.allowed, b.held.cpu)
+	}
 	return fmt.Sprintf("services used %.1f cores and left %.1f for the %.1f that batch requested, too little for each container to get a third%s",
 		m.used, m.available, b.held.cpu, d.Blame())
 }

@@ -48,11 +48,12 @@ type second struct {
 	unproven  float64 // What new services count for beyond their use, in the last step.
 	available float64 // What the load allowed batch.
 	latest    float64 // The same, in the last step alone.
+	allowed   float64 // Batch's limit.
 	// cleared is the most memory that batch had to make way for. A sudden growth is taken to go on, and kills for more than it takes.
 	cleared grant.Bytes
 }
 
-func (m *second) add(r *reading, demand, available float64) {
+func (m *second) add(r *reading, demand, available, limit float64) {
 	m.span += r.span
 	m.capacity, m.latest, m.unproven = r.capacity, available, r.unproven.cpu
 	weight := r.span / m.span
@@ -60,6 +61,7 @@ func (m *second) add(r *reading, demand, available float64) {
 	m.batch += weight * (r.batch - m.batch)
 	m.demand += weight * (demand - m.demand)
 	m.available += weight * (available - m.available)
+	m.allowed += weight * (limit - m.allowed)
 }
 
 func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision) {
@@ -119,7 +121,7 @@ func (p *lender) eachStep(r *reading, b batch, d *Decision) {
 	limit, available := p.limiter.next(r, &p.estimate, &p.bounds.Load)
 	p.cpu.step(&p.state, r, speed, available)
 	d.Evict = append(d.Evict, p.cpu.plan().evict...)
-	p.second.add(r, p.estimate.demand, available)
+	p.second.add(r, p.estimate.demand, available, p.bounds.Load.Limit)
 
 	d.Grower = r.grower
 	d.Limits.CPU, d.Usage.Reserve.CPU = milli(limit), milli(room-limit)

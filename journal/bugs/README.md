@@ -234,6 +234,7 @@
 - [`exec` died behind a pager](exec-died-behind-a-pager.md)
 - [`exec` ignored a signal while nobody read its output](exec-ignored-a-signal.md)
 - [An executor's call failed for good when its node's gateway died](executor-call-failed-with-the-gateway.md)
+- [An executor's calls saw state that was neither shared nor their own](executor-calls-saw-mixed-state.md)
 - [An executor's calls shared one object](executor-calls-shared-an-object.md)
 - [A forked child shifted an executor's results](executor-child-wrote-results.md)
 - [An executor read its files again for each try of one key](executor-read-its-files-again.md)

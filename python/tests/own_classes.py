@@ -3,7 +3,7 @@
 import sys
 import threading
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import asdict, dataclass
+from dataclasses import MISSING, asdict, dataclass, fields
 from functools import partial
 from operator import methodcaller
 
@@ -53,6 +53,21 @@ def loaded() -> tuple[str, int, int]:
     return model, len(locks), Settings.scale
 
 
+def switch(name: str) -> bool:
+    global model
+    if model != name:
+        model, Settings.scale = name, len(name)
+    return Settings.scale == len(name)
+
+
+def required() -> list[str]:
+    return [field.name for field in fields(Item) if field.default is MISSING]
+
+
+def noted() -> list[int]:
+    return notes
+
+
 if __name__ == "__main__":
     kind = partial(sublet.Executor, cpu=0.1, memory="128Mi") if sys.argv[1] == "sublet" else ProcessPoolExecutor
     with kind(2, initializer=load, initargs=("small",)) as pool:
@@ -60,6 +75,13 @@ if __name__ == "__main__":
         print("the initializer has set", pool.submit(loaded).result())
         print("a default is the global", pool.submit(methodcaller("unset"), Item(1)).result())
         print("a dataclass has fields", pool.submit(asdict, Item(1)).result())
+        print("and knows which it needs", pool.submit(required).result())
         made = pool.submit(Item, 3).result()
+    with kind(1, initializer=switch, initargs=("a",)) as pool:
+        print("a call changes what it has set", list(pool.map(switch, ["bb", "a", "bb", "a"], chunksize=4)))
+    with kind(1, initializer=notes.append, initargs=(1,)) as pool:
+        print("its object is the global", pool.submit(noted).result())
+    with kind(1, initializer=list.append, initargs=(notes, 2)) as pool:
+        print("and so is its argument", pool.submit(noted).result())
     rate = 10
     print("the class is still ours", made.price(), Item(2).price())

@@ -189,3 +189,18 @@ class Executor(unittest.TestCase):
         script = [sys.executable, str(Path(__file__).with_name("own_classes.py"))]
         here, there = (subprocess.check_output([*script, pool], text=True, timeout=120) for pool in ("processes", "sublet"))
         self.assertEqual(there, here)
+
+    def test_what_a_call_adds_to_a_class_is_gone_for_the_next(self) -> None:
+        class Defaults:
+            discount = 0
+
+        class Settings(Defaults):
+            pass
+
+        def price(member: bool) -> int:
+            if member:
+                Settings.discount = 10
+            return 100 - Settings.discount
+
+        with sublet.Executor(cpu=0.1, memory="128Mi") as pool:
+            self.assertEqual(list(pool.map(price, [True, False] * 2, chunksize=4)), [90, 100] * 2)

@@ -8,7 +8,9 @@ import io
 import pickle
 import sys
 import weakref
-from types import FunctionType
+from enum import Enum
+from functools import partial
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
@@ -32,6 +34,8 @@ class _Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> object:
         if type(value).__module__ == "dataclasses" and type(value).__name__ == "_FIELD_BASE":
             return getattr, (dataclasses, value.name)  # With a copy of it, as before cloudpickle 3, a dataclass has no fields.
+        if value is dataclasses.MISSING:
+            return getattr, (dataclasses, "MISSING")
         reduced = super().reducer_override(value)
         if reduced is NotImplemented or getattr(value, "__module__", None) == "builtins":
             return reduced
@@ -62,10 +66,16 @@ class _AfterInitializer(_Pickler):
         return id(value) if id(value) in self._initial else None
 
 
-def of_initializer(call: object) -> tuple[bytes, ById]:
-    """Also returns the code and globals that it takes along."""
+_UNCHANGING = (type(None), int, float, str, bytes, tuple, frozenset, Enum, type, FunctionType, BuiltinFunctionType, ModuleType)
+
+
+def of_initializer(call: partial[object]) -> tuple[bytes, ById]:
+    """Also returns the code and globals that it takes along. Among those are the script's globals that it is passed, and its own object."""
     pickler = _Pickler()
-    pickler.dump(call)
+    if not isinstance(own := getattr(call.func, "__self__", None), _UNCHANGING):
+        pickler.met[id(own)] = own
+    arguments = {id(value) for value in (*call.args, *call.keywords.values()) if not isinstance(value, _UNCHANGING)}
+    pickler.dump((call, {name: value for name, value in vars(sys.modules["__main__"]).copy().items() if id(value) in arguments}))
     return pickler.dumps(dict(pickler.met)), pickler.met
 
 

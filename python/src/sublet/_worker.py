@@ -6,6 +6,8 @@ import pickle
 import sys
 import time
 import traceback
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 FOLDER = "/tmp/.sublet"
@@ -34,6 +36,7 @@ class _Unpickler(pickle.Unpickler):
     def __init__(self, pickled: bytes, modules: dict[str, dict[str, Any]], earlier: ById) -> None:
         super().__init__(io.BytesIO(pickled))
         self._modules, self._earlier = modules, earlier
+        self.classes: list[type] = []
 
     def persistent_load(self, key: int) -> object:
         return self._earlier[key]
@@ -46,26 +49,42 @@ class _Unpickler(pickle.Unpickler):
             return lambda code, names, *rest: found(
                 code, modules.setdefault(names[OF_MODULE], names) if OF_MODULE in names else names, *rest
             )
+        if module.startswith("cloudpickle.") and name == "_class_setstate":
+            return partial(_set_state, found, self.classes)
         return found
 
 
+def _set_state(set_state: Callable[[type, object], object], classes: list[type], made: type, state: object) -> object:
+    classes.append(made)
+    return set_state(made, state)
+
+
 class _Initialized:
-    """What a task's calls share: the globals, functions and classes of its initializer, as that left them."""
+    """What a task's calls share: the globals, functions and classes of its initializer."""
 
     def __init__(self, initializer: bytes) -> None:
         self._modules: dict[str, dict[str, Any]] = {}
         self._objects: ById = {}
         if initializer:
             unpickler = _Unpickler(initializer, self._modules, {})
-            call, self._objects = unpickler.load(), unpickler.load()
+            (call, passed), self._objects = unpickler.load(), unpickler.load()
+            if passed:
+                self._modules.setdefault("__main__", {"__name__": "__main__"}).update(passed)
             call()
-        self._left = [(names, dict(names)) for names in self._modules.values()]
+        self._shared = [(names, set(names)) for names in self._modules.values()]
+        self._classes: list[tuple[type, set[str]]] = []
 
     def load(self, function: bytes) -> tuple[Any, ById]:
         """Makes all else anew, since a call may change it."""
-        call, definitions = _Unpickler(function, dict(self._modules), self._objects).load()
-        for names, left in self._left:
-            names.update(left)
+        for used, attributes in self._classes:  # cloudpickle finds a class again, and sets only the attributes that it brings.
+            for added in vars(used).keys() - attributes:
+                type.__delattr__(used, added)
+        kept = [(names, {name: names[name] for name in shared & names.keys()}) for names, shared in self._shared]
+        unpickler = _Unpickler(function, dict(self._modules), self._objects)
+        call, definitions = unpickler.load()
+        for names, values in kept:
+            names.update(values)
+        self._classes = [(made, set(vars(made))) for made in unpickler.classes]
         return call, definitions
 
 

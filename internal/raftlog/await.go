@@ -21,6 +21,26 @@ func (l *Log) await(ctx context.Context, call func(*engine) raft.Future) error {
 	return l.finish(ctx, func() raft.Future { return call(l.engine.Load()) })
 }
 
+// commit is await for a call that appends an entry, which a new leader may do only once it is established. The library
+// gives no signal of that, but it holds a change of members back by itself.
+func (l *Log) commit(ctx context.Context, call func(*engine) raft.Future) error {
+	term := l.Lead()
+	for ; term != 0 && !l.established(term); term = l.Lead() {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		l.sleep(time.Millisecond)
+	}
+	if term == 0 {
+		return ErrNotLeader
+	}
+	err := l.await(ctx, call)
+	if err != nil && l.Lead() != term && !errors.Is(err, ErrNotLeader) { // The library keeps only the text of a store's error.
+		return fmt.Errorf("%w: %w", ErrNotLeader, err)
+	}
+	return err
+}
+
 // finish gives up with ctx or the member. The library's futures know no context, and some outlive its shutdown.
 func (l *Log) finish(ctx context.Context, call func() raft.Future) error {
 	done := make(chan error, 1)

@@ -93,6 +93,9 @@ func (k keptLog) StoreLogs(entries []*raft.Log) error {
 	e := k.log.engine.Load()
 	leads := e != nil && e.State() == raft.Leader
 	if leads {
+		if entries[0].Type != raft.LogNoop && !k.log.established(entries[0].Term) { // Its call began in an earlier term.
+			return ErrNotLeader // The library steps down.
+		}
 		markReign(entries[0])
 	}
 	if !leads || count(e.GetConfiguration().Configuration().Servers, isVoter) < 2 || k.unsyncedBytes() > installRate {

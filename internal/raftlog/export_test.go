@@ -1,6 +1,10 @@
 package raftlog
 
-import "github.com/hashicorp/raft"
+import (
+	"errors"
+
+	"github.com/hashicorp/raft"
+)
 
 // Compact takes a snapshot now, and drops the log behind it.
 func (l *Log) Compact() error { return l.snapshot(l.engine.Load(), 1) }
@@ -78,3 +82,21 @@ func (l *Log) WouldVote(peer Peer) bool {
 
 // Electing reports whether the member is saving a term or a vote.
 func (l *Log) Electing() bool { return l.disk.electing.Load() }
+
+func editFolder(dir string, edit func(*disk) error) error {
+	d, err := openDisk(dir, func() {}, func(error) {})
+	if err != nil {
+		return err
+	}
+	return errors.Join(edit(d), d.close())
+}
+
+// SkipTerms leaves a stopped member's folder as elections do that nobody wins.
+func SkipTerms(dir string, terms uint64) error {
+	return editFolder(dir, func(d *disk) error { return d.setTerm(d.term + terms) })
+}
+
+// ForgetCommits leaves a member's folder as if it had stopped before its label noted any.
+func ForgetCommits(dir string) error {
+	return editFolder(dir, func(d *disk) error { return d.relabel(func(l *label) { l.Committed = 0 }) })
+}

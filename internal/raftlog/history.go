@@ -18,6 +18,9 @@ const (
 )
 
 // Reign is the entries that one leader wrote. After a restore a term is used again, but its id is not.
+//
+// Invariant: one with a random id has a second entry only if its first is committed. So each disk that holds an acknowledged
+// write can tell its reign from a tail that Raft may drop, whenever it stopped.
 type Reign struct {
 	Position // Of its first entry.
 	ID       uint64
@@ -69,7 +72,28 @@ func (d *disk) history() *History {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	committed := min(d.label.Committed, d.last.Index) // A backup may have a label that was copied after its log.
-	return &History{Reigns: d.reigns[max(0, len(d.reigns)-maxReigns):], Last: d.last.later(d.snapshot), Committed: max(d.snapshot.Index, committed)}
+	return &History{Reigns: d.reigns[max(0, len(d.reigns)-maxReigns):], Last: d.last.later(d.snapshot), Committed: max(d.snapshot.Index, committed, d.provenLocked())}
+}
+
+// provenLocked returns the last entry that is committed by the invariant of [Reign], or zero.
+func (d *disk) provenLocked() uint64 {
+	end := d.last.Index
+	for _, r := range slices.Backward(d.reigns) {
+		if r.ID > unmarkedReign && r.Index < end {
+			return r.Index
+		}
+		end = r.Index - 1
+	}
+	return 0
+}
+
+// established reports whether the first entry of a term in which this member leads is committed.
+func (l *Log) established(term uint64) bool {
+	committed, d := l.engine.Load().CommitIndex(), l.disk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	last := d.reigns[len(d.reigns)-1] // A leader has a snapshot at least.
+	return last.Term == term && last.Index <= committed
 }
 
 func (l *Log) history() *History {
@@ -90,7 +114,7 @@ func (l *Log) standingWithHistory() Standing {
 	return own
 }
 
-// saveCommitted notes in the label, once for each reign, that it is committed. The library forgets that at a restart.
+// saveCommitted notes in the label that a reign is committed, unless the log shows it. The library forgets that at a restart.
 func (l *Log) saveCommitted(e *engine) {
 	for l.sleep(askEvery) {
 		committed := e.CommitIndex()

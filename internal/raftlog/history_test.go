@@ -133,3 +133,24 @@ func TestASavedFolderKeepsItsReignsThroughASnapshotAndATruncation(t *testing.T) 
 		check(t, d.close())
 	}
 }
+
+func TestOnlyASecondEntryOfAMarkedReignProvesACommit(t *testing.T) {
+	d := foundWith(t, t.TempDir())
+	defer d.close()
+	for i, next := range []struct {
+		raft.Log
+		committed uint64
+	}{
+		{raft.Log{Term: 2, Type: raft.LogNoop}, 1}, // Of 0.4.0, whose leaders don't wait.
+		{raft.Log{Term: 2}, 1},
+		{raft.Log{Term: 3, Type: raft.LogNoop, Data: []byte{7: 30}}, 1},
+		{raft.Log{Term: 4, Type: raft.LogNoop, Data: []byte{7: 40}}, 1},
+		{raft.Log{Term: 4}, 5},
+		{raft.Log{Term: 5, Type: raft.LogNoop, Data: []byte{7: 50}}, 5},
+	} {
+		next.Index = uint64(i + 2)
+		if check(t, d.StoreLog(&next.Log)); d.history().Committed != next.committed {
+			t.Errorf("want %d committed: %+v", next.committed, d.history())
+		}
+	}
+}

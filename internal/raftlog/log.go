@@ -375,25 +375,9 @@ func (l *Log) Changed() <-chan struct{} { return l.applier.changed.Next() }
 // Propose commits an entry, and returns what the Machine made of it. Concurrent proposals share their syncs.
 // After an error the entry may or may not be committed.
 func (l *Log) Propose(ctx context.Context, entry []byte) (any, error) {
-	return l.outcome(ctx, func(e *engine) raft.ApplyFuture { return l.gatherer.apply(e, entry, l.options.Gather) })
-}
-
-// Enqueue is Propose in two steps, for a caller that has several entries under way. It blocks for a second at most. Of
-// two entries that are both committed, the one enqueued first comes first. But that one can also fail alone.
-func (l *Log) Enqueue(entry []byte) (wait func(context.Context) (any, error)) {
-	if l.Lead() == 0 {
-		return func(context.Context) (any, error) { return nil, ErrNotLeader }
-	}
-	future := l.engine.Load().Apply(entry, enqueueTimeout)
-	return func(ctx context.Context) (any, error) {
-		return l.outcome(ctx, func(*engine) raft.ApplyFuture { return future })
-	}
-}
-
-func (l *Log) outcome(ctx context.Context, apply func(*engine) raft.ApplyFuture) (any, error) {
 	var future raft.ApplyFuture
-	err := l.await(ctx, func(e *engine) raft.Future {
-		future = apply(e)
+	err := l.commit(ctx, func(e *engine) raft.Future {
+		future = l.gatherer.apply(e, entry, l.options.Gather)
 		return future
 	})
 	if err != nil {
@@ -407,5 +391,5 @@ func (l *Log) outcome(ctx context.Context, apply func(*engine) raft.ApplyFuture)
 
 // Barrier returns once this member's state holds everything that was committed before the call, under any leader.
 func (l *Log) Barrier(ctx context.Context) error {
-	return l.await(ctx, func(e *engine) raft.Future { return e.Barrier(enqueueTimeout) })
+	return l.commit(ctx, func(e *engine) raft.Future { return e.Barrier(enqueueTimeout) })
 }

@@ -9,6 +9,6 @@ Each member notes that up to 0.1 s late, and one of the two had not. Its log was
 
 **Fix.** The gate gives each member what any other knows to be committed of the same reign.
 
-**Still open.** If all stop before any has noted the first commit after the rollback, the old disk wins. A leader would have to save its note before its first answer.
+**Left.** If all stopped before any had noted the first commit after the rollback, the old disk won. [A later fix](an-old-disk-undid-the-first-writes.md) took that up.
 
 **Tests.** `TestAMemberThatHasYetToNoteACommitStillOutvotesAnOldDisk`.

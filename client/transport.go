@@ -268,9 +268,9 @@ func (t *transport) Follow(tag session.Tag, address string, from grant.Cursor) {
 	})
 }
 
-func (t *transport) Stop(tag session.Tag, address string, s api.Session, ids []container.ID) {
+func (t *transport) Stop(tag session.Tag, address string, s api.Session, ids []container.ID, why container.StopReason) {
 	request := apipb.StopTo(s, ids)
-	request.Cursor = apipb.CursorToken(t.read())
+	request.Cursor, request.Reason = apipb.CursorToken(t.read()), pb.StopReason(why)
 	t.start(tag, address, "stop", func(ctx context.Context, b broker) error {
 		_, err := b.Stop(ctx, request)
 		if err == nil {

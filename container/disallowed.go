@@ -19,21 +19,3 @@ const (
 var disallowedNames = [...]string{"image, user or mount", "image", "user", "mount", "network", "port", "command with no image"}
 
 func (d Disallowed) Error() string { return name(disallowedNames[:], uint8(d)) }
-
-const partShift = 4
-
-// For returns a refusal as the ledger stores it, with a part in its high bits. The link and the API carry the two apart.
-func (r Refusal) For(part Disallowed) Refusal {
-	if r != NotAllowed {
-		return r
-	}
-	return r | Refusal(part)<<partShift
-}
-
-// Split undoes [Refusal.For].
-func (r Refusal) Split() (Refusal, Disallowed) {
-	if r%(1<<partShift) != NotAllowed {
-		return r, 0
-	}
-	return NotAllowed, Disallowed(r >> partShift)
-}

@@ -147,6 +147,8 @@ type Record struct {
 	Stopping bool    // A stop is committed, and the end has not come yet.
 	End      End     // Set when State is Ended.
 	Refusal  Refusal // Set when State is Refused.
+	// StopReason is set from the stop on, however the container then ends.
+	StopReason StopReason `json:",omitempty"`
 	// Disallowed may be set when Refusal is NotAllowed.
 	Disallowed Disallowed `json:",omitempty"`
 	// EndedAt is when the ledger recorded the end or the refusal, in Unix seconds. It is zero if that is not known.

@@ -96,10 +96,10 @@ func EndFrom(m *pb.End) container.End {
 
 // RecordTo builds the message for r.
 func RecordTo(r container.Record) *pb.Container {
-	refusal, part := r.Refusal.For(r.Disallowed).Split()
 	m := &pb.Container{
 		Id: string(r.ID), Pool: r.Pool, Node: r.Node, Request: ResourcesTo(r.Request),
-		State: pb.State(r.State), Stopping: r.Stopping, Refusal: pb.Refusal(refusal), Disallowed: pb.Disallowed(part),
+		State: pb.State(r.State), Stopping: r.Stopping, StopReason: pb.StopReason(r.StopReason),
+		Refusal: pb.Refusal(r.Refusal), Disallowed: pb.Disallowed(r.Disallowed),
 	}
 	if r.State == container.Ended {
 		m.End = EndTo(r.End)
@@ -114,7 +114,7 @@ func RecordTo(r container.Record) *pb.Container {
 func RecordFrom(m *pb.Container) container.Record {
 	return container.Record{
 		ID: container.ID(m.GetId()), Pool: m.GetPool(), Node: m.GetNode(), Request: ResourcesFrom(m.GetRequest()),
-		State: enum[container.State](m.GetState()), Stopping: m.GetStopping(), End: EndFrom(m.GetEnd()),
+		State: enum[container.State](m.GetState()), Stopping: m.GetStopping(), StopReason: enum[container.StopReason](m.GetStopReason()), End: EndFrom(m.GetEnd()),
 		Refusal: enum[container.Refusal](m.GetRefusal()), Disallowed: enum[container.Disallowed](m.GetDisallowed()), EndedAt: m.GetEndedAt().GetSeconds(),
 	}
 }

@@ -7,10 +7,8 @@ import (
 )
 
 func TestARefusedContainersRecordSaysForWhat(t *testing.T) {
-	r := container.Record{State: container.Refused, Refusal: container.NotAllowed.For(container.ItsMount)} // As the ledger has it.
-	for range 2 {
-		if r = RecordFrom(RecordTo(r)); r.Refusal != container.NotAllowed || r.Disallowed != container.ItsMount {
-			t.Errorf("it was refused as %v, for its %v", r.Refusal, r.Disallowed)
-		}
+	r := container.Record{State: container.Refused, Refusal: container.NotAllowed, Disallowed: container.ItsMount}
+	if r = RecordFrom(RecordTo(r)); r.Refusal != container.NotAllowed || r.Disallowed != container.ItsMount {
+		t.Errorf("it was refused as %v, for its %v", r.Refusal, r.Disallowed)
 	}
 }

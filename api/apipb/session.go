@@ -50,6 +50,14 @@ func StopTo(session api.Session, ids []container.ID) *pb.StopRequest {
 	return &pb.StopRequest{Session: SessionToken(session), Ids: Each(ids, func(id container.ID) string { return string(id) })}
 }
 
+// ParseStopReason reads a request's field.
+func ParseStopReason(field string, m pb.StopReason) (container.StopReason, error) {
+	if _, known := pb.StopReason_name[int32(m)]; !known {
+		return 0, invalid(field, "%d is no StopReason", m)
+	}
+	return container.StopReason(m), nil
+}
+
 // StopFrom reads m.
 func StopFrom(m *pb.StopRequest) (api.Session, []container.ID, error) {
 	session, err := ParseSession("session", m.GetSession())

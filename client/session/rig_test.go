@@ -74,7 +74,7 @@ func (r rigNet) Follow(tag Tag, address string, from grant.Cursor) {
 	r.follows[tag] = stream{address, from}
 }
 func (r rigNet) Heartbeat(_ string, h api.Heartbeat) { r.heartbeats = append(r.heartbeats, h) }
-func (r rigNet) Stop(tag Tag, _ string, _ api.Session, ids []container.ID) {
+func (r rigNet) Stop(tag Tag, _ string, _ api.Session, ids []container.ID, _ container.StopReason) {
 	r.stopTag, r.stopCalls = tag, append(r.stopCalls, ids)
 }
 

@@ -24,7 +24,7 @@ type Net interface {
 	Follow(tag Tag, address string, from grant.Cursor)
 	// Stop commits stops for ids that have no final record up to [Core.Read]. Success goes to [Core.Stopped].
 	// The slice may be kept.
-	Stop(tag Tag, address string, session api.Session, ids []container.ID)
+	Stop(tag Tag, address string, session api.Session, ids []container.ID, why container.StopReason)
 	// Heartbeat needs no reply, but a broker's word that the session is over goes to [Core.Fenced].
 	Heartbeat(address string, heartbeat api.Heartbeat)
 	// Cancel gives up a call or stream.

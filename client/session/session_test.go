@@ -297,6 +297,23 @@ func TestAStopIsRetriedButNotPastTheEnd(t *testing.T) {
 	}
 }
 
+func TestStopsShareACallOnlyIfTheyShareAReason(t *testing.T) {
+	r := openRig(t)
+	r.allocate("x")
+	r.allocate("y")
+	r.allocate("z")
+	r.StopFor("x", container.StopTask)
+	r.StopFor("y", container.StopTask)
+	r.StopFor("z", container.StopAttempt)
+	for range 3 {
+		r.pass(Tick)
+		r.Stopped(r.stopTag)
+	}
+	if got := fmt.Sprint(r.stopCalls); got != "[[x y] [z]]" {
+		t.Fatal(got)
+	}
+}
+
 func TestSlowAnswersDoNotCloseTheWindow(t *testing.T) {
 	r := openRig(t)
 	for i := 0; r.Window() > 0; i++ {

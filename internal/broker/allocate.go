@@ -143,7 +143,6 @@ func (c *Core) awaitNode(j *job, r *ledger.Found) {
 
 // refusal carries the node's grant only to its own pool's scheduler. No other may use it, or will hear it change.
 func (c *Core) refusal(p *pool, why container.Refusal, node string) api.Answer {
-	why, _ = why.Split()
 	a := api.Answer{Outcome: api.Refused, Refusal: why, Node: node}
 	if g, ok := c.Grant(node); ok && g.Pool == p.name {
 		a.Grant = &g

@@ -35,6 +35,7 @@ type job struct {
 	request grant.Resources
 	digest  ledger.Digest
 	refusal container.Refusal
+	reason  container.StopReason
 	// link is where it has a tenant in stage reserved, unless that link has closed.
 	link *Link
 	spec *container.Spec

@@ -33,11 +33,12 @@ func TestNodesNoIsCommittedBeforeItIsAnswered(t *testing.T) {
 	n := w.connect(0, hello("n"))
 	answer := w.allocate(n.host, n.request("a"))
 	n.host.cut = true
-	n.answers("a", container.NotAllowed)
+	n.report(link.Report{Answers: []link.Answer{{ID: "a", Refusal: container.NotAllowed, Disallowed: container.ItsUser}}})
 	equal(t, "before the commit", answer.Outcome, 0)
 	n.host.cut = false
 	w.settle()
 	refused(t, answer, container.NotAllowed)
+	equal(t, "the part in its record", w.record("a").Disallowed, container.ItsUser)
 	equal(t, "the grant that comes with it", *answer.Grant, n.grant())
 }
 

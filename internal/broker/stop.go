@@ -29,12 +29,12 @@ type Stopped struct {
 
 // Stop asks for containers to be stopped, wherever they are. The cursor is as in [api.Request], and matters only for
 // an id that has no record. Reply is called once for each id, within a second.
-func (c *Core) Stop(now mono.Time, session api.Session, cursor grant.Cursor, ids []container.ID, reply func(i int, s Stopped)) {
+func (c *Core) Stop(now mono.Time, session api.Session, cursor grant.Cursor, ids []container.ID, why container.StopReason, reply func(i int, s Stopped)) {
 	call := c.newCall(now, session, len(ids), nil)
 	call.stop = reply
 	for i, id := range ids {
 		j := &call.jobs[i]
-		j.id, j.cursor = id, cursor
+		j.id, j.cursor, j.reason = id, cursor, why
 		if call.pool == nil || len(c.log.queue.stops) >= maxQueued {
 			j.answerStop(Stopped{Err: ErrUnavailable})
 		} else {
@@ -54,7 +54,7 @@ func stopCommand(j *job) (ledger.Stop, int) {
 	if j.answered {
 		return ledger.Stop{}, 0
 	}
-	return ledger.Stop{ID: j.id, Session: j.call.session, Cursor: j.cursor}, 1
+	return ledger.Stop{ID: j.id, Session: j.call.session, Cursor: j.cursor, Reason: j.reason}, 1
 }
 
 func (c *Core) stopped(j *job, r *ledger.Found) {

@@ -109,7 +109,7 @@ func (c *Core) containerNews(now mono.Time, l *Link, r *link.Report) {
 		switch t := l.tenant(a.ID); {
 		case t == nil || t.stage != ordered:
 		case a.Refusal != 0:
-			c.refuse(l, t, a.Refusal)
+			c.refuseFor(l, t, a.Refusal, a.Disallowed)
 		default:
 			c.admit(l, t)
 			// Nobody waits for this one, so it rides with the next batch.
@@ -136,12 +136,14 @@ func (c *Core) admit(l *Link, t *tenant) {
 	t.answer(api.Answer{Outcome: api.Acknowledged, Node: l.hello.Node})
 }
 
-func (c *Core) refuse(l *Link, t *tenant, why container.Refusal) {
+func (c *Core) refuse(l *Link, t *tenant, why container.Refusal) { c.refuseFor(l, t, why, 0) }
+
+func (c *Core) refuseFor(l *Link, t *tenant, why container.Refusal, part container.Disallowed) {
 	l.vacate(t, refusing)
 	if t.size > 0 {
 		c.answered(l, t)
 	}
-	c.queueChange(l, ledger.Change{ID: t.id, State: container.Refused, Refusal: why})
+	c.queueChange(l, ledger.Change{ID: t.id, State: container.Refused, Refusal: why, Disallowed: part})
 }
 
 func (c *Core) queueChange(l *Link, ch ledger.Change) {

@@ -332,7 +332,7 @@ func (n *node) runs(id container.ID) {
 }
 
 func (w *world) stop(h *host, id container.ID) (out Stopped) {
-	h.Stop(w.now, w.session, grant.Cursor{}, []container.ID{id}, func(_ int, s Stopped) { out = s })
+	h.Stop(w.now, w.session, grant.Cursor{}, []container.ID{id}, 0, func(_ int, s Stopped) { out = s })
 	w.settle()
 	return out
 }

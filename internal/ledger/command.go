@@ -82,11 +82,12 @@ type Reconcile struct {
 
 // Change is a node's word on one container. One with no ID only says that its link is to renew the lease.
 type Change struct {
-	Epoch   grant.Epoch
-	ID      container.ID
-	State   container.State   // Running, Ended or Refused.
-	End     container.End     // With Ended.
-	Refusal container.Refusal // With Refused.
+	Epoch      grant.Epoch
+	ID         container.ID
+	State      container.State      // Running, Ended or Refused.
+	End        container.End        // With Ended.
+	Refusal    container.Refusal    // With Refused.
+	Disallowed container.Disallowed // With NotAllowed. Format5.
 }
 
 // Digest stands for a spec, which the ledger never sees. It is never zero.
@@ -109,7 +110,8 @@ type Allocate struct {
 type Stop struct {
 	ID      container.ID
 	Session api.Session
-	Cursor  grant.Cursor // As in [api.Request].
+	Cursor  grant.Cursor         // As in [api.Request].
+	Reason  container.StopReason // Format5.
 }
 
 // Open starts a pool's next session.

@@ -29,7 +29,7 @@ type record struct {
 	flag    bool // Stopping while unfinished; once final, its End's OutputOnNode.
 }
 
-// remarks are the parts of an end that a plain exit lacks.
+// remarks are the parts of a record that a plain exit lacks. A snapshot may share them, so they are never changed in place.
 type remarks struct {
 	detail          detail
 	usage           *container.Usage // Set if the record's can't hold it.
@@ -37,6 +37,33 @@ type remarks struct {
 	cause           container.Cause
 	leftMessage     bool
 	savesCheckpoint bool
+	stopReason      container.StopReason
+	disallowed      container.Disallowed
+}
+
+func (r *record) remarked() remarks {
+	if r.remarks == nil {
+		return remarks{}
+	}
+	return *r.remarks
+}
+
+func (r *record) setRemarks(more remarks) {
+	if more != r.remarked() {
+		r.remarks = new(more)
+	}
+}
+
+func (r *record) raiseStopReason(why container.StopReason) {
+	more := r.remarked()
+	more.stopReason = max(more.stopReason, why)
+	r.setRemarks(more)
+}
+
+func (r *record) setRefusal(why container.Refusal, part container.Disallowed) {
+	more := r.remarked()
+	r.refusal, more.disallowed = why, part
+	r.setRemarks(more)
 }
 
 func (r *record) stopping() bool { return r.flag && !r.state.Final() }
@@ -58,9 +85,8 @@ func (r *record) setEnd(e container.End) {
 	if r.usage.unpack() != e.Usage {
 		unpacked = new(e.Usage)
 	}
-	if more := (remarks{packDetail(e.Detail), unpacked, e.SmallPages, e.Cause, e.LeftMessage, e.SavesCheckpoint}); more != (remarks{}) {
-		r.remarks = new(more)
-	}
+	was := r.remarked()
+	r.setRemarks(remarks{packDetail(e.Detail), unpacked, e.SmallPages, e.Cause, e.LeftMessage, e.SavesCheckpoint, was.stopReason, was.disallowed})
 }
 
 func (r *record) public(pools []Pool) container.Record {
@@ -72,6 +98,7 @@ func (r *record) public(pools []Pool) container.Record {
 	if more := r.remarks; more != nil {
 		out.End.Detail, out.End.SmallPages, out.End.Cause = more.detail.String(), more.smallPages, more.cause
 		out.End.LeftMessage, out.End.SavesCheckpoint = more.leftMessage, more.savesCheckpoint
+		out.StopReason, out.Disallowed = more.stopReason, more.disallowed
 		if more.usage != nil {
 			out.End.Usage = *more.usage
 		}
@@ -166,7 +193,10 @@ func (l *Ledger) stop(c *Stop) Found {
 	if r.pool != pool {
 		return Found{Verdict: Conflict}
 	}
-	if !r.state.Final() && !r.flag {
+	if r.state.Final() {
+		return l.found(s)
+	}
+	if r.raiseStopReason(c.Reason); !r.flag {
 		r.flag = true
 		// A node without a link hears of it when its next link is reconciled.
 		if n := l.nodes.at(l.byName[r.node.Value()]); n.Broker != 0 {
@@ -197,7 +227,7 @@ func (l *Ledger) change(c *Change) Verdict {
 	case c.State == container.Ended:
 		l.end(n, s, c.End)
 	case c.State == container.Refused && l.records.at(s).state == container.Intent:
-		l.refuse(n, s, c.Refusal)
+		l.finish(n, s, container.Refused).setRefusal(c.Refusal, c.Disallowed)
 	default:
 		return Conflict
 	}

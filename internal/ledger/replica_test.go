@@ -67,7 +67,7 @@ func (a *author) batch() Batch {
 	case pick < 10:
 		b.Opens = []Open{{session.Pool, a.IntN(2) == 0, session.Number}}
 	case pick < 15:
-		b.Stops = []Stop{{a.id(), session, cursor}}
+		b.Stops = []Stop{{ID: a.id(), Session: session, Cursor: cursor, Reason: container.StopReason(cursor.Seq % 4)}}
 	case pick < 16:
 		return Batch{SetPolicy: &SetPolicy{Policy: Policy{Version: a.l.Policy().Version + 1, LongestLease: time.Duration(a.IntN(30)) * time.Second}}}
 	case pick < 50:
@@ -75,7 +75,7 @@ func (a *author) batch() Batch {
 		b.Allocates = []Allocate{{ID: a.id(), Session: session, Cursor: cursor, Node: name, Epoch: n.Epoch, Digest: 1}}
 	case pick < 65:
 		for range 8 {
-			b.Changes = append(b.Changes, Change{n.Epoch, a.id(), container.State(2 + a.IntN(3)), end, container.NoRoom})
+			b.Changes = append(b.Changes, Change{n.Epoch, a.id(), container.State(2 + a.IntN(3)), end, container.NotAllowed, container.ItsMount})
 		}
 	default:
 		beat := Heartbeat{Session: session, Echo: a.l.Now(), Confirm: cursor, Heard: a.l.Now()}

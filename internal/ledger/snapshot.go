@@ -151,6 +151,7 @@ func (ld *Loader) Pack(stored []Stored) (Packed, error) {
 			id: in.ID, hash: l.byID.hash(in.ID), cpu: int32(in.Request.CPU), memory: in.Request.Memory, digest: in.Digest, place: in.Place,
 			pool: pool, state: in.State, refusal: in.Refusal, flag: in.Stopping, endedAt: uint32(in.EndedAt),
 		}
+		r.setRemarks(remarks{stopReason: in.StopReason, disallowed: in.Disallowed})
 		if r.setEnd(in.End); onNode {
 			p.nodes[i] = n
 		} else {

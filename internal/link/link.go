@@ -135,8 +135,9 @@ type Held struct {
 
 // Answer is the node's word on a Start.
 type Answer struct {
-	ID      container.ID
-	Refusal container.Refusal // Zero means that the node admitted it.
+	ID         container.ID
+	Refusal    container.Refusal    // Zero means that the node admitted it.
+	Disallowed container.Disallowed // May be set with NotAllowed.
 }
 
 // Ended is a container whose processes are gone and whose memory is free.

@@ -13,6 +13,6 @@
 That is far rarer than the cancel of a half-finished group, whose ends are the same.
 
 **Left.** A cancelled member runs again if another waits for a container, or all that run have been replaced since the backup. A restart can leave the same ends.
-To tell them apart, the ledger would have to keep why a container was stopped.
+To tell them apart, the ledger would have to keep why a container was stopped. [It now does](a-restored-queue-guessed-at-stops.md).
 
 **Tests.** The last five of `blame_restores_test.go` in `internal/batch/queue`.

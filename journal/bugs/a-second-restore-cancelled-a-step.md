@@ -11,6 +11,6 @@ I did not count every such stop as a kill: one restore would then revive a step 
 
 **Cost.** Two such restores revive a step that a user had cancelled after the backup.
 
-**Left.** The step is still cancelled if the earlier job has had no container since the stop, as when it waits for room. `job retry` revives it.
+**Left.** The step is still cancelled if the earlier job has had no container since the stop, as when it waits for room. `job retry` revives it. [A later fix](a-restored-queue-guessed-at-stops.md) replaced this one.
 
 **Tests.** `TestASecondRestoreDoesNotCancelAStepThatTheFirstStopped` and the two after it, in `internal/batch/queue`.

@@ -8,6 +8,6 @@
 
 **Fix.** The link has a field of its own for that, which an old broker ignores.
 
-**Left.** The ledger still stores the two as one number. By reading, an old broker that takes over a pool from a new one passes on such a record as it is. The task is then tried again, and gets a plain refusal.
+**Afterwards.** The ledger still stored the two as one number, so a member of 0.4.0 would have passed that on. They are now apart everywhere, and the ledger keeps the part only from format 5 on.
 
-**Test.** `TestARefusalIsSentApartFromWhatWasDisallowed`.
+**Tests.** `TestARefusalIsSentApartFromWhatWasDisallowed` and `TestOnlyFormat5KeepsAStopsReasonAndARefusalsPart`.

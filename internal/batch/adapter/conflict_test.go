@@ -19,17 +19,17 @@ type overSession struct {
 	asked               []container.ID
 }
 
-func (o *overSession) Open(tag session.Tag, _ string, _ api.Open)          { o.open = tag }
-func (o *overSession) Connect(tag session.Tag, _ string, _ api.Session)    { o.line = tag }
-func (o *overSession) Follow(tag session.Tag, _ string, _ grant.Cursor)    { o.follows = tag }
-func (*overSession) Stop(session.Tag, string, api.Session, []container.ID) {}
-func (*overSession) Heartbeat(string, api.Heartbeat)                       {}
-func (*overSession) Cancel(session.Tag)                                    {}
-func (*overSession) Lost(mono.Time)                                        {}
-func (o *overSession) Changed(now mono.Time, n *session.Node)              { o.core.changed(now, n) }
-func (o *overSession) Answered(now mono.Time, a *api.Answer)               { o.core.answered(now, a) }
-func (o *overSession) Ended(now mono.Time, r *container.Record)            { o.core.ended(now, r) }
-func (o *overSession) Ready(now mono.Time, s *session.Core)                { o.core.ready(now, s) }
+func (o *overSession) Open(tag session.Tag, _ string, _ api.Open)                                { o.open = tag }
+func (o *overSession) Connect(tag session.Tag, _ string, _ api.Session)                          { o.line = tag }
+func (o *overSession) Follow(tag session.Tag, _ string, _ grant.Cursor)                          { o.follows = tag }
+func (*overSession) Stop(session.Tag, string, api.Session, []container.ID, container.StopReason) {}
+func (*overSession) Heartbeat(string, api.Heartbeat)                                             {}
+func (*overSession) Cancel(session.Tag)                                                          {}
+func (*overSession) Lost(mono.Time)                                                              {}
+func (o *overSession) Changed(now mono.Time, n *session.Node)                                    { o.core.changed(now, n) }
+func (o *overSession) Answered(now mono.Time, a *api.Answer)                                     { o.core.answered(now, a) }
+func (o *overSession) Ended(now mono.Time, r *container.Record)                                  { o.core.ended(now, r) }
+func (o *overSession) Ready(now mono.Time, s *session.Core)                                      { o.core.ready(now, s) }
 
 func (o *overSession) Allocate(_ session.Tag, requests []api.Request) {
 	for _, r := range requests {

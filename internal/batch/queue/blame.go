@@ -74,7 +74,7 @@ func isError(end container.End) bool { return end.Reason == container.Exited && 
 // the scheduler stopped it, or it exited with an error soon after a kill. It then runs again as if it had been killed itself.
 func (c *Core) endedByGroup(now mono.Time, t *task, r *container.Record) bool {
 	switch g, end := t.job.group, r.End; {
-	case g == nil || t.cancelling:
+	case g == nil || t.cancelling || isCancel(r):
 	case end.Reason.Disrupted() || end.Cause == container.CauseHugePages || t.mayGrow(r):
 		g.noteKill(now, t)
 		c.giveRetriesBack(now, t)
@@ -124,38 +124,6 @@ func (c *Core) storeForgotten(now mono.Time) {
 			})
 		})
 	}
-}
-
-// cancelStopped follows the ends that a restored queue has read again. They can't show that a whole job was cancelled for good,
-// so it keeps what a retry needs.
-func (c *Core) cancelStopped(now mono.Time) {
-	for _, g := range slices.Clone(c.allGroups) {
-		for _, id := range c.cancelledMembers(g) {
-			c.inTurn(now, func(now mono.Time) { c.cancel(now, id) })
-		}
-	}
-	c.lastOutcome = nil
-}
-
-// cancelledMembers returns those that were stopped, unless the scheduler may have done that by itself.
-// A group restarts only for a member that needs a container, and then no member runs on.
-func (c *Core) cancelledMembers(g *group) (stopped []TaskID) {
-	var lacking, replaced, ranOn bool
-	c.eachTaskOf(g.job, func(t *task) {
-		switch last, ended := c.lastOutcome[t.id]; {
-		case t.cancelling || t.phase == collecting && last != Failed:
-		case !t.phase.queued():
-			replaced, ranOn = replaced || ended, ranOn || !ended
-		case last == Cancelled:
-			stopped = append(stopped, t.id)
-		case last != Succeeded:
-			lacking = true
-		}
-	})
-	if lacking || replaced && !ranOn || g.state == stopping || c.wasGivenUp(g.job) {
-		return nil
-	}
-	return stopped
 }
 
 // joinedLate reports whether a member has lately been replaced beside peers that ran on, and that may take no newcomer.

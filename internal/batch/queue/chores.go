@@ -40,7 +40,7 @@ func (c *Core) SubmitJob(now mono.Time, row *pb.JobRow, shape placement.Shape, p
 // CancelJob cancels each task of a listed job for good: no retry revives it.
 func (c *Core) CancelJob(now mono.Time, id TaskID) {
 	if j := c.open[id]; j != nil {
-		j.row.KeepsSpecs, j.row.Revival = false, nil
+		j.row.KeepsSpecs, j.row.Revival, j.cancelledWhole = false, nil, true
 		c.noteJob(j)
 		c.cancelTasks(now, j)
 		c.closeIfOver(now, j)

@@ -68,6 +68,7 @@ type Core struct {
 	// nodesUnseenUntil is when a node that this session has not seen can no longer have lent within otherNodesPatience.
 	nodesUnseenUntil mono.Time
 	strays           strays
+	cancelledJobs    []*job // See repeatJobCancels.
 	specs
 	jobs
 	teams
@@ -88,7 +89,7 @@ type Core struct {
 	link     *session.Core          // See Attach.
 	session  *session.Core          // Nil until the present session is ready.
 	word     string                 // The present session's, for ids. Empty while there is none.
-	stops    []container.ID         // For the next Ready.
+	stops    []stop                 // For the next Ready.
 	id       []byte                 // A buffer.
 }
 
@@ -167,7 +168,8 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 			c.awaitGivenUp(t, r)
 		}
 		return
-	case t.phase == collecting:
+	}
+	if c.heedCancel(t, r); t.phase == collecting {
 		c.strays[t.id] = r
 		return
 	}
@@ -183,8 +185,8 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 	if t.job.group != nil {
 		c.adoptMember(now, t, r)
 	}
-	if t.cancelling && !r.Stopping {
-		c.stops = append(c.stops, r.ID)
+	if t.cancelling && !isCancel(r) {
+		c.stop(t, r.ID)
 	}
 }
 
@@ -196,7 +198,7 @@ func (c *Core) Lost(mono.Time) { c.leaveSession() }
 
 func (c *Core) leaveSession() {
 	c.read = c.Mark().Read
-	c.word, c.session, c.stops, c.later = "", nil, nil, nil
+	c.word, c.session, c.stops, c.cancelledJobs, c.later = "", nil, nil, nil, nil
 	c.finder, c.hindsight, c.early = session.Finder{}, hindsight{}, early{}
 	clear(c.strays)
 	c.dropPicks()
@@ -249,16 +251,16 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		c.session, c.lastEnded = s, nil
 		c.resumeChores(now)
 		c.endCancelled(now)
-		c.cancelStopped(now)
 		c.storeForgotten(now)
 	}
 	s.Confirm(c.saved.Read)
 	s.SetMark(c.saved.vouched)
-	for _, id := range c.stops {
-		s.Stop(id)
+	for _, next := range c.stops {
+		s.StopFor(next.id, next.why)
 	}
 	c.stops = c.stops[:0]
-	if c.judgeAhead(now); c.behind() {
+	c.judgeAhead(now)
+	if c.repeatJobCancels(now); c.behind() {
 		return
 	}
 	c.endBackoffs(now)

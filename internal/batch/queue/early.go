@@ -12,20 +12,17 @@ import (
 // While the earlier job's output is being read, which may yet be lost, that is not known.
 type early struct {
 	aheadOfTurn []*aheadOfTurn
-	aheadByJob  map[*job]*aheadOfTurn   // The same.
-	givenUp     []givenUp               // Oldest first.
-	watchers    map[*job][]*aheadOfTurn // By an earlier step. See watchEarlier.
+	aheadByJob  map[*job]*aheadOfTurn // The same.
+	givenUp     []givenUp             // Oldest first.
 }
 
 // aheadOfTurn is a job that has had a container, though it awaits the success of an open one.
 type aheadOfTurn struct {
 	job  *job
 	ends []ending // They have yet to count, so the next session reads them again.
-	// stopped says that one of them is a stop, and overtaken that an earlier step has had a container since.
-	stopped, overtaken bool
 }
 
-// givenUp is an early container. It is stopped once that is stored, or the next leader would take its end for a cancellation.
+// givenUp is an early container. It is stopped once that is stored, since a ledger that is not yet upgraded keeps no reason.
 type givenUp struct {
 	id      container.ID
 	vouched uint64 // The change that stores it has a higher one.
@@ -60,43 +57,6 @@ func (c *Core) noteIfAhead(j *job) *aheadOfTurn {
 	return a
 }
 
-// watchEarlier takes a stop among a job's ends. That is a user's cancel, unless a queue that was restored before gave the container up.
-// Only then can an earlier step have had a container since.
-func (c *Core) watchEarlier(a *aheadOfTurn) {
-	if a.stopped {
-		return
-	}
-	if a.stopped = true; c.watchers == nil {
-		c.watchers = map[*job][]*aheadOfTurn{}
-	}
-	seen := map[*job]bool{}
-	var runs func(*job) bool
-	runs = func(j *job) bool {
-		if seen[j] {
-			return false
-		}
-		seen[j], c.watchers[j] = true, append(c.watchers[j], a)
-		return c.hasContainer(j) || c.needs(j, runs)
-	}
-	a.overtaken = c.needs(a.job, runs)
-}
-
-func (c *Core) hasContainer(j *job) (has bool) {
-	c.eachTaskOf(j, func(t *task) { has = has || t.phase == running || c.strays[t.id] != nil })
-	return has
-}
-
-// noteRepeat takes the end of one of a job's containers.
-func (e *early) noteRepeat(j *job) {
-	for _, a := range e.watchers[j] {
-		a.overtaken = true
-	}
-	delete(e.watchers, j)
-}
-
-// wasGivenUp reports whether the stops among a job's ends were the scheduler's own.
-func (e *early) wasGivenUp(j *job) bool { return e.aheadByJob[j] != nil && e.aheadByJob[j].overtaken }
-
 // judgeAhead decides on each job that is ahead of its turn, once that can be done.
 func (c *Core) judgeAhead(now mono.Time) {
 	for i := 0; i < len(c.aheadOfTurn) && !c.behind(); {
@@ -111,9 +71,7 @@ func (c *Core) judgeAhead(now mono.Time) {
 		for _, e := range a.ends {
 			c.inTurn(now, func(now mono.Time) {
 				if t := c.taskOf(e.ID); t != nil {
-					if e.early = isEarly; outcome(e.End) == Cancelled {
-						e.early = a.overtaken && !t.cancelling
-					}
+					e.early = isEarly && (outcome(e.End) != Cancelled || isOwnStop(e.Record) && !t.cancelling)
 					c.countEnd(now, t, e)
 				}
 			})
@@ -123,7 +81,7 @@ func (c *Core) judgeAhead(now mono.Time) {
 		}
 	}
 	for ; len(c.givenUp) > 0 && c.givenUp[0].vouched < c.saved.vouched; c.givenUp = c.givenUp[1:] {
-		c.stops = append(c.stops, c.givenUp[0].id)
+		c.stops = append(c.stops, stop{c.givenUp[0].id, container.StopAttempt})
 	}
 }
 
@@ -138,7 +96,7 @@ func (c *Core) giveUp(t *task) {
 
 // awaitGivenUp stops a container whose end will not count, and has its task wait for that.
 func (c *Core) awaitGivenUp(t *task, r *container.Record) {
-	c.stops = append(c.stops, r.ID)
+	c.stop(t, r.ID)
 	t.Container, t.Node = r.ID, r.Node
 	c.setPhase(t, running)
 }

@@ -21,16 +21,9 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	if c.forgetStray(r.ID); t == nil {
 		return
 	}
-	if c.lastOutcome != nil && t.job.group != nil && !t.hasCounted(r.ID) {
-		c.lastOutcome[t.id] = outcome(r.End)
-	}
-	c.noteRepeat(t.job)
 	ranAgain := c.ranAgain(t, r.ID)
 	if ahead := c.noteIfAhead(t.job); ahead != nil {
 		ahead.ends = append(ahead.ends, ending{Record: new(*r), ranAgain: ranAgain})
-		if r.End.Reason == container.Stopped {
-			c.watchEarlier(ahead)
-		}
 	} else {
 		c.countEnd(now, t, ending{Record: r, ranAgain: ranAgain})
 	}
@@ -50,6 +43,9 @@ func (c *Core) countEnd(now mono.Time, t *task, e ending) {
 		}
 		return
 	}
+	if !e.ranAgain {
+		c.heedCancel(t, r)
+	}
 	if t.phase == collecting {
 		c.endStray(now, t, r)
 		return
@@ -60,6 +56,9 @@ func (c *Core) countEnd(now mono.Time, t *task, e ending) {
 		}
 		t.noteDisallowed(r.Disallowed)
 		return
+	}
+	if hasAllRetries(t, r.ID) {
+		t.Retries = 0
 	}
 	c.excuse(t)
 	c.markStarted(t)
@@ -78,14 +77,9 @@ func (c *Core) countEnd(now mono.Time, t *task, e ending) {
 		c.placer.Ended(now, t.nodeIndex, t.shape, now.Sub(t.startedAt), r.End.Reason)
 	}
 	c.learnPages(now, t, &r.End)
-	if c.endedByGroup(now, t, r) || r.End.Reason.Disrupted() || t.learnOutgrowth(r.End) || e.early {
-		t.Kills++
-		c.counts.Kills++
-		if present {
-			c.retryKilled(now, t)
-		} else {
-			c.note(t)
-		}
+	givenUp := isOwnStop(r) && t.job.group == nil && !t.cancelling
+	if givenUp || c.endedByGroup(now, t, r) || r.End.Reason.Disrupted() || t.learnOutgrowth(r.End) || e.early {
+		c.countKill(now, t, present)
 		return
 	}
 	c.passRoomOn(t)
@@ -103,6 +97,20 @@ func (c *Core) countEnd(now mono.Time, t *task, e ending) {
 	t.Last, t.Node = r.ID, r.Node
 	if !c.awaitPeers(t) {
 		c.conclude(now, t)
+	}
+}
+
+// countKill is for an end after which a task runs again, unless it is cancelled.
+func (c *Core) countKill(now mono.Time, t *task, present bool) {
+	t.Kills++
+	c.counts.Kills++
+	switch {
+	case present:
+		c.retryKilled(now, t)
+	case t.cancelling && t.phase.queued() && c.session != nil: // Its end was held back until after endCancelled.
+		c.cancelQueued(now, t)
+	default:
+		c.note(t)
 	}
 }
 

@@ -68,8 +68,6 @@ type groups struct {
 	sweptAt     mono.Time
 	turn        gang.Turn[group]
 	pressing    string // The team of the turn's holder, after pressAfter.
-	// lastOutcome has that of each member's last end since the backup. It is nil unless a restored queue has yet to catch up.
-	lastOutcome map[TaskID]State
 }
 
 // parked reports whether a group, which may be nil, keeps its queued members out of line.
@@ -402,7 +400,7 @@ func (c *Core) stopGroup(g *group) {
 	c.setGroupState(g, stopping)
 	c.eachTaskOf(g.job, func(t *task) {
 		if t.phase == starting || t.phase == running {
-			c.stops = append(c.stops, t.Container)
+			c.stop(t, t.Container)
 		}
 	})
 }
@@ -415,7 +413,7 @@ func (c *Core) adoptMember(now mono.Time, t *task, r *container.Record) {
 	}
 	switch {
 	case g.state == stopping:
-		c.stops = append(c.stops, r.ID)
+		c.stop(t, r.ID)
 	case r.Stopping && !t.cancelling:
 		c.stopGroup(g)
 	}

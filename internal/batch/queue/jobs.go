@@ -35,6 +35,8 @@ type job struct {
 	group    *group    // Nil unless its tasks start together.
 	load     *workload
 	due      placement.Due // Only [Core.setDue] changes it.
+
+	cancelledWhole bool // By [Core.CancelJob] of this Core.
 }
 
 // jobs is the listed jobs that are not final.

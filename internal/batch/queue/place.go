@@ -71,7 +71,7 @@ func (c *Core) start(now mono.Time, t *task, node *session.Node) {
 func (c *Core) ask(now mono.Time, t *task, spec *container.Spec, node *session.Node) {
 	t.requests++
 	t.checkpoint.used = spec.Checkpoint != ""
-	c.id = AppendContainerID(c.id[:0], c.queue, t.id, c.word, t.requests)
+	c.id = markAllRetries(t, AppendContainerID(c.id[:0], c.queue, t.id, c.word, t.requests))
 	t.Container, t.Node, t.nodeIndex, t.askedAt = container.ID(c.id), node.Grant.Node, node.Index, now
 	c.setPhase(t, starting)
 	allocate := c.session.Allocate

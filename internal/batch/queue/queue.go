@@ -116,7 +116,7 @@ func (c *Core) Cancel(now mono.Time, id TaskID) {
 func (c *Core) cancel(now mono.Time, id TaskID) {
 	switch t := c.tasks.get(id); {
 	case t == nil:
-		c.stopStray(id)
+		c.stopStray(id, container.StopTask)
 	case t.cancelling:
 	case t.phase.queued() && (c.session != nil || c.neverAsked(t)):
 		c.cancelQueued(now, t)
@@ -124,7 +124,7 @@ func (c *Core) cancel(now mono.Time, id TaskID) {
 		c.markCancelling(t)
 		c.note(t)
 		if t.tries != nil && t.Container != "" {
-			c.stops = append(c.stops, t.Container)
+			c.stop(t, t.Container)
 		}
 	}
 }
@@ -203,7 +203,7 @@ func (c *Core) remove(t *task) {
 	c.counts.SpecBytes -= grant.Bytes(t.specSize)
 	c.tasks.remove(t.id)
 	delete(c.cancelling, t.id)
-	c.stopStray(t.id)
+	c.stopStray(t.id, t.stopReason())
 }
 
 func sizeOf(spec *container.Spec) grant.Bytes { return grant.Bytes(apipb.SpecSize(spec)) }

@@ -1,6 +1,8 @@
 package queue
 
 import (
+	"bytes"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -59,11 +61,7 @@ func (c *Core) noteGap(now mono.Time, opened *api.Opened) {
 }
 
 // RaiseAlarm has it stored that the queue may lack tasks.
-func (c *Core) RaiseAlarm(now mono.Time) {
-	if c.gap = max(time.Microsecond, now.Sub(c.born)); c.lastOutcome == nil && c.session == nil {
-		c.lastOutcome = map[TaskID]State{}
-	}
-}
+func (c *Core) RaiseAlarm(now mono.Time) { c.gap = max(time.Microsecond, now.Sub(c.born)) }
 
 // guessVouched is for a queue that a leader of 0.2.0 stored last. No mark that its own history gave can be higher, as
 // each change adds one at most to the next id.
@@ -121,6 +119,20 @@ func cutAttempt(s string) (session string, attempt uint64) {
 	return session, attempt
 }
 
+// markAllRetries puts a zero before the attempt in a container's id, if a retry of its job has left the task with all of its own.
+// A cancel between two tries stops no container, so nothing else would tell a restored queue where that count began again.
+func markAllRetries(t *task, id []byte) []byte {
+	if t.Retries > 0 || t.job.row.GetJob().GetReruns() == 0 || t.job.row.GetJob().GetRetries() == 0 {
+		return id
+	}
+	return slices.Insert(id, bytes.LastIndexByte(id, '-')+1, '0')
+}
+
+// hasAllRetries reports whether a container began with retries that the task takes for used.
+func hasAllRetries(t *task, id container.ID) bool {
+	return t.Retries > 0 && strings.Contains(attemptOf(id), "-0")
+}
+
 // hindsight is for the ends from before a session. A failure among them is final only if its task had no later container: an
 // earlier leader may have run it again for a reason that this copy lacks, such as a retry of its job. So from the first
 // failure on, they wait until all have been read.
@@ -137,7 +149,7 @@ func (c *Core) foresee(r *container.Record) {
 		return
 	}
 	t := c.taskOf(r.ID)
-	if t != nil && t.job.Listed && !t.hasCounted(r.ID) && (outcome(r.End) != Succeeded || c.lastEnded[t.id] != "") {
+	if t != nil && t.job.Listed && !t.hasCounted(r.ID) && (outcome(r.End) != Succeeded || isCancel(r) || c.lastEnded[t.id] != "") {
 		c.lastEnded[t.id] = r.ID
 	}
 }

@@ -304,6 +304,10 @@ func (c *Core) reviveTask(now mono.Time, j *job, final *Task) {
 	if final.Last != "" {
 		c.markStarted(t)
 	}
+	if stray := c.strays[t.id]; stray != nil && stray.Stopping { // The retry comes after whatever that was for.
+		t.try()
+		t.count(stray.ID)
+	}
 	c.note(t)
 	c.unsaved.Tasks[len(c.unsaved.Tasks)-1].Revived = true
 	c.adoptStray(now, t)
@@ -335,7 +339,7 @@ func (c *Core) DropSpecs(stored *pb.JobRow) {
 	c.noteJob(&job{row: row, weight: weightOfRow(row)})
 	for _, id := range slices.Sorted(maps.Keys(c.strays)) {
 		if first := TaskID(row.GetJob().GetId()); id >= first && id < first+TaskID(row.GetJob().GetTasks()) {
-			c.stopStray(id)
+			c.stopStray(id, container.StopJob)
 		}
 	}
 }

@@ -10,9 +10,9 @@ import (
 // is to run again, and is stopped if that ends or is cancelled.
 type strays map[TaskID]*container.Record
 
-func (c *Core) stopStray(id TaskID) {
+func (c *Core) stopStray(id TaskID, why container.StopReason) {
 	if stray := c.strays[id]; stray != nil {
-		c.stops = append(c.stops, stray.ID)
+		c.stops = append(c.stops, stop{stray.ID, why})
 	}
 }
 

@@ -47,6 +47,9 @@ type world struct {
 	keepsEnds  bool            // Also those that were confirmed, as a ledger does for a while.
 	lastSpec   *container.Spec // Of the newest request.
 
+	keepsNoReasons bool // As a ledger of 0.4.0.
+	slowStops      bool // A stopped container runs until the test ends it.
+
 	inbound       []func()
 	answers       []api.Answer
 	line, follow  session.Tag
@@ -178,7 +181,7 @@ func (w *world) running() (ids []container.ID) {
 
 func (w *world) end(id container.ID, reason container.Reason, code int32) {
 	r := w.records[id]
-	r.State, r.End = container.Ended, container.End{Reason: reason, ExitCode: code}
+	r.State, r.Stopping, r.End = container.Ended, false, container.End{Reason: reason, ExitCode: code}
 	w.ends = append(w.ends, *r)
 }
 
@@ -246,12 +249,17 @@ func (w *world) allocate(number uint64, request api.Request) {
 	w.answers = append(w.answers, answer)
 }
 
-func (w *world) Stop(tag session.Tag, _ string, _ api.Session, ids []container.ID) {
+func (w *world) Stop(tag session.Tag, _ string, _ api.Session, ids []container.ID, why container.StopReason) {
 	link := w.link
 	w.inbound = append(w.inbound, func() {
 		for _, id := range ids {
 			if r := w.records[id]; r != nil && !r.State.Final() {
-				w.end(id, container.Stopped, 143)
+				if !w.keepsNoReasons {
+					r.StopReason = max(r.StopReason, why)
+				}
+				if r.Stopping = w.slowStops; !w.slowStops {
+					w.end(id, container.Stopped, 143)
+				}
 			}
 		}
 		if link == w.link {

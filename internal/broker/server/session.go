@@ -95,12 +95,16 @@ func (s schedulerAPI) Stop(ctx context.Context, r *pb.StopRequest) (*pb.StopResp
 	if err != nil {
 		return nil, err
 	}
+	why, err := apipb.ParseStopReason("reason", r.GetReason())
+	if err != nil {
+		return nil, err
+	}
 	if err := checkPool(ctx, session.Pool); err != nil {
 		return nil, err
 	}
 	results := make(chan broker.Stopped, len(ids))
 	s.with(func(now mono.Time) {
-		s.core.Stop(now, session, cursor, ids, func(_ int, result broker.Stopped) { results <- result })
+		s.core.Stop(now, session, cursor, ids, why, func(_ int, result broker.Stopped) { results <- result })
 	})
 	response := &pb.StopResponse{}
 	for range ids {

@@ -154,9 +154,9 @@ func (s *stream) pumpEnds() {
 	}
 }
 
-func (s *stream) stop(held api.Session, ids []container.ID) {
+func (s *stream) stop(held api.Session, ids []container.ID, why container.StopReason) {
 	b, left, failed := s.broker, len(ids), false
-	b.core.Stop(b.now(), held, grant.Cursor{}, ids, func(_ int, stopped broker.Stopped) {
+	b.core.Stop(b.now(), held, grant.Cursor{}, ids, why, func(_ int, stopped broker.Stopped) {
 		failed = failed || errors.Is(stopped.Err, broker.ErrUnavailable) || errors.Is(stopped.Err, broker.ErrStaleSession)
 		if left--; left == 0 && failed {
 			s.fail()
@@ -208,8 +208,8 @@ func (p *schedulerProcess) Follow(tag session.Tag, address string, from grant.Cu
 }
 
 // Stop implements session.Net.
-func (p *schedulerProcess) Stop(tag session.Tag, address string, held api.Session, ids []container.ID) {
-	p.call(tag, address, func(s *stream) { s.stop(held, ids) })
+func (p *schedulerProcess) Stop(tag session.Tag, address string, held api.Session, ids []container.ID, why container.StopReason) {
+	p.call(tag, address, func(s *stream) { s.stop(held, ids, why) })
 }
 
 // Heartbeat implements session.Net.

@@ -81,11 +81,11 @@ func (t *sessions) at(place uint32) api.Session {
 }
 
 func (t *sessions) stopTo(s ledger.Stop) *pb.Stop {
-	return &pb.Stop{Id: string(s.ID), Session: t.place(s.Session), Cursor: cursorTo(s.Cursor)}
+	return &pb.Stop{Id: string(s.ID), Session: t.place(s.Session), Cursor: cursorTo(s.Cursor), Reason: uint32(s.Reason)}
 }
 
 func (t *sessions) stopFrom(m *pb.Stop) ledger.Stop {
-	return ledger.Stop{ID: container.ID(m.GetId()), Session: t.at(m.GetSession()), Cursor: cursorFrom(m.GetCursor())}
+	return ledger.Stop{ID: container.ID(m.GetId()), Session: t.at(m.GetSession()), Cursor: cursorFrom(m.GetCursor()), Reason: container.StopReason(m.GetReason())}
 }
 
 func (t *sessions) allocateTo(a ledger.Allocate) *pb.Allocate {
@@ -104,13 +104,13 @@ func (t *sessions) allocateFrom(m *pb.Allocate) ledger.Allocate {
 }
 
 func changeTo(c ledger.Change) *pb.Change {
-	return &pb.Change{Epoch: uint64(c.Epoch), Id: string(c.ID), State: uint32(c.State), End: endTo(c.End), Refusal: uint32(c.Refusal)}
+	return &pb.Change{Epoch: uint64(c.Epoch), Id: string(c.ID), State: uint32(c.State), End: endTo(c.End), Refusal: uint32(c.Refusal), Disallowed: uint32(c.Disallowed)}
 }
 
 func changeFrom(m *pb.Change) ledger.Change {
 	return ledger.Change{
 		Epoch: grant.Epoch(m.GetEpoch()), ID: container.ID(m.GetId()), State: container.State(m.GetState()),
-		End: endFrom(m.GetEnd()), Refusal: container.Refusal(m.GetRefusal()),
+		End: endFrom(m.GetEnd()), Refusal: container.Refusal(m.GetRefusal()), Disallowed: container.Disallowed(m.GetDisallowed()),
 	}
 }
 

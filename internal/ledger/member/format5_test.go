@@ -1,11 +1,13 @@
 package member
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/ledger"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
@@ -24,6 +26,46 @@ func TestSavedSamplesOfFormat5Open(t *testing.T) {
 		}
 		if r, _ := l.Get("runs"); r.End.Reason != container.NodeLost {
 			t.Errorf("by %s, a container whose lease no link has renewed is %v", from, r.State)
+		}
+	}
+}
+
+func TestOnlyFormat5KeepsAStopsReasonAndARefusalsPart(t *testing.T) {
+	session := api.Session{Cluster: 7, Pool: "default", Number: 1}
+	intent := func(id container.ID) ledger.Allocate {
+		return ledger.Allocate{ID: id, Session: session, Node: "n1", Epoch: 2, Digest: 9}
+	}
+	stop := func(why container.StopReason) []ledger.Stop {
+		return []ledger.Stop{{ID: "stopped", Session: session, Reason: why}}
+	}
+	for format, want := range map[uint32]container.Record{
+		ledger.Format4: {},
+		ledger.Format5: {StopReason: container.StopTask, Disallowed: container.ItsMount},
+	} {
+		s := told([][]byte{entryIn(format, 2, time.Second, ledger.Batch{Join: &api.Broker{Name: "b1"}})})
+		for i, b := range []ledger.Batch{
+			{Attaches: []ledger.Attach{{Node: "n1", Attempt: 1}}, Opens: []ledger.Open{{Pool: "default"}}},
+			{Allocates: []ledger.Allocate{intent("stopped"), intent("refused")}},
+			{Stops: stop(container.StopAttempt)},
+			{Stops: stop(container.StopTask)},
+			{Stops: stop(container.StopAttempt)},
+			{Changes: []ledger.Change{
+				{Epoch: 2, ID: "stopped", State: container.Ended, End: container.End{Reason: container.ReclaimedCPU, Detail: "in its notice"}},
+				{Epoch: 2, ID: "refused", State: container.Refused, Refusal: container.NotAllowed, Disallowed: container.ItsMount},
+			}},
+			{Stops: stop(container.StopJob)},
+		} {
+			b.Cluster, b.Broker, b.Seq = 7, 1, uint64(i+1)
+			must(s.Apply(2, entryIn(format, 2, time.Second, b)))
+		}
+		var loaded state
+		must(0, loaded.Restore(bytes.NewReader(saved(s))))
+		for _, l := range []*ledger.Ledger{s.ledger, loaded.ledger} {
+			stopped, _ := l.Get("stopped")
+			refused, _ := l.Get("refused")
+			if stopped.State != container.Ended || stopped.StopReason != want.StopReason || refused.Refusal != container.NotAllowed || refused.Disallowed != want.Disallowed {
+				t.Errorf("format %d keeps %+v and %+v", format, stopped, refused)
+			}
 		}
 	}
 }

@@ -8,6 +8,14 @@ import (
 // dropNewerFields leaves what a member that reads only up to a format sees of a batch. Brokers send every field to a leader of
 // any release, which keeps those that it does not know in the entry.
 func dropNewerFields(b *ledger.Batch, format uint32) {
+	if format < ledger.Format5 {
+		for i := range b.Changes {
+			b.Changes[i].Disallowed = 0
+		}
+		for i := range b.Stops {
+			b.Stops[i].Reason = 0
+		}
+	}
 	if format < ledger.Format4 {
 		for i := range b.Attaches {
 			b.Attaches[i].Part = ""

@@ -110,7 +110,8 @@ type recordSpace struct {
 func (s *recordSpace) fill(r container.Record) *pb.Record {
 	s.record = pb.Record{
 		Id: string(r.ID), Pool: r.Pool, Node: r.Node, Cpu: int64(r.Request.CPU), Memory: int64(r.Request.Memory),
-		State: uint32(r.State), Stopping: r.Stopping, Refusal: uint32(r.Refusal), Disallowed: uint32(r.Disallowed), EndedAt: r.EndedAt,
+		State: uint32(r.State), Stopping: r.Stopping, StopReason: uint32(r.StopReason),
+		Refusal: uint32(r.Refusal), Disallowed: uint32(r.Disallowed), EndedAt: r.EndedAt,
 	}
 	if r.End != (container.End{}) {
 		s.record.End = setEnd(&s.end, r.End)
@@ -123,7 +124,7 @@ func recordTo(r container.Record) *pb.Record { return new(recordSpace).fill(r) }
 func recordFrom(m *pb.Record) container.Record {
 	return container.Record{
 		ID: container.ID(m.GetId()), Pool: m.GetPool(), Node: m.GetNode(), Request: resources(m.GetCpu(), m.GetMemory()),
-		State: container.State(m.GetState()), Stopping: m.GetStopping(), End: endFrom(m.GetEnd()),
+		State: container.State(m.GetState()), Stopping: m.GetStopping(), StopReason: container.StopReason(m.GetStopReason()), End: endFrom(m.GetEnd()),
 		Refusal: container.Refusal(m.GetRefusal()), Disallowed: container.Disallowed(m.GetDisallowed()), EndedAt: m.GetEndedAt(),
 	}
 }

@@ -145,7 +145,7 @@ func reportFrom(m *linkv1.Report) (*link.Report, error) {
 		return link.Held{ID: id("report.held.id", h.GetId()), Request: request}
 	})
 	r.Answers = apipb.Each(m.GetAnswers(), func(a *linkv1.Answer) link.Answer {
-		return link.Answer{ID: id("report.answers.id", a.GetId()), Refusal: container.Refusal(a.GetRefusal()).For(container.Disallowed(a.GetDisallowed()))}
+		return link.Answer{ID: id("report.answers.id", a.GetId()), Refusal: container.Refusal(a.GetRefusal()), Disallowed: container.Disallowed(a.GetDisallowed())}
 	})
 	r.Ends = apipb.Each(m.GetEnds(), func(e *linkv1.Ended) link.Ended {
 		end := apipb.EndFrom(e.GetEnd())

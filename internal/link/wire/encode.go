@@ -126,8 +126,7 @@ func reportTo(r *link.Report) *linkv1.Report {
 			return &linkv1.Held{Id: string(h.ID), Request: apipb.ResourcesTo(h.Request)}
 		}),
 		Answers: apipb.Each(r.Answers, func(a link.Answer) *linkv1.Answer {
-			refusal, part := a.Refusal.Split()
-			return &linkv1.Answer{Id: string(a.ID), Refusal: subletv1.Refusal(refusal), Disallowed: subletv1.Disallowed(part)}
+			return &linkv1.Answer{Id: string(a.ID), Refusal: subletv1.Refusal(a.Refusal), Disallowed: subletv1.Disallowed(a.Disallowed)}
 		}),
 		Ends: apipb.Each(r.Ends, func(e link.Ended) *linkv1.Ended {
 			e.End.Detail = container.Clip(e.End.Detail)

@@ -31,7 +31,7 @@ func samples() []Message {
 			Epoch: 8, Sent: 99, Beat: true, Offer: size(1), Falls: 2, Outlook: grant.Outlook{Minute: size(2), TenMinutes: size(3), Hour: size(4)},
 			Usage: link.Usage{Services: size(5), Requested: size(6), Batch: size(7), Reserve: size(8), Limit: size(9), Pressure: 0.5, Waiting: 3, Bound: link.BoundLatency},
 			Whole: true, Lease: grant.DefaultLease, Held: []link.Held{{ID: "a", Request: size(1)}},
-			Answers: []link.Answer{{ID: "a"}, {ID: "b", Refusal: container.NoRoom}, {ID: "c", Refusal: container.NotAllowed.For(container.ItsMount)}},
+			Answers: []link.Answer{{ID: "a"}, {ID: "b", Refusal: container.NoRoom}, {ID: "c", Refusal: container.NotAllowed, Disallowed: container.ItsMount}},
 			Ends:    []link.Ended{{ID: "c", End: container.End{Reason: container.ReclaimedMemory, ExitCode: 137, Detail: "why"}}},
 		}},
 		{Order: &link.Order{
@@ -152,7 +152,7 @@ func TestABrokerReadsNothingLargeBeforeAHello(t *testing.T) {
 
 // A broker of 0.4.0 passes that field on to schedulers as it is.
 func TestARefusalIsSentApartFromWhatWasDisallowed(t *testing.T) {
-	report := reportTo(&link.Report{Answers: []link.Answer{{ID: "a", Refusal: container.NotAllowed.For(container.ItsMount)}}})
+	report := reportTo(&link.Report{Answers: []link.Answer{{ID: "a", Refusal: container.NotAllowed, Disallowed: container.ItsMount}}})
 	if got := report.GetAnswers()[0].GetRefusal(); container.Refusal(got) != container.NotAllowed {
 		t.Errorf("the refusal is sent as %v", got)
 	}

@@ -41,8 +41,8 @@ func (c *Core) Order(now mono.Time, o *link.Order) {
 		c.enforce(now)
 	}
 	for i := range o.Starts {
-		refusal := c.admit(now, &o.Starts[i], o.Stops)
-		c.peer.answers = append(c.peer.answers, link.Answer{ID: o.Starts[i].ID, Refusal: refusal})
+		refusal, part := c.admit(now, &o.Starts[i], o.Stops)
+		c.peer.answers = append(c.peer.answers, link.Answer{ID: o.Starts[i].ID, Refusal: refusal, Disallowed: part})
 		c.peer.news = true
 	}
 	c.flush(now)
@@ -77,34 +77,34 @@ func (c *Core) accept(now mono.Time, o *link.Order) bool {
 }
 
 // admit makes the last check on a start, and starts it.
-func (c *Core) admit(now mono.Time, s *link.Start, stops []container.ID) container.Refusal {
+func (c *Core) admit(now mono.Time, s *link.Start, stops []container.ID) (container.Refusal, container.Disallowed) {
 	switch {
 	case c.find(s.ID) != nil:
-		return 0 // A repeated order changes nothing.
+		return 0, 0 // A repeated order changes nothing.
 	case slices.Contains(stops, s.ID):
-		return container.Withdrawn
+		return container.Withdrawn, 0
 	case !c.peer.owns(s.Version) || s.Version != c.terms.Version || c.terms.Falls != c.falls:
-		return container.StaleVersion
+		return container.StaleVersion, 0
 	case !c.holding(now.Add(c.killLead())):
-		return container.GrantClosed // Evicting ahead of the fade has begun, or would have to.
+		return container.GrantClosed, 0 // Evicting ahead of the fade has begun, or would have to.
 	}
 	allocated := c.allocated.Add(s.Spec.Request)
 	if !allocated.Fits(c.honoured(now)) {
-		return container.NoRoom
+		return container.NoRoom, 0
 	}
 	if most := c.decision.MostStarts; most > 0 && c.starts >= most || !c.decision.Outlook.Admits(s.Spec.Request.Memory, 0, 0) && s.Spec.Request.Memory > c.decision.Outlook.Room.Huge {
-		return container.Overloaded
+		return container.Overloaded, 0
 	}
 	if err := c.host.Start(s.ID, s.Spec); errors.Is(err, host.ErrNotAllowed) {
 		part, _ := errors.AsType[container.Disallowed](err)
-		return container.NotAllowed.For(part)
+		return container.NotAllowed, part
 	} else if errors.Is(err, host.ErrOverloaded) {
-		return container.Overloaded
+		return container.Overloaded, 0
 	} else if err != nil {
-		return container.GrantClosed
+		return container.GrantClosed, 0
 	}
 	c.allocated, c.starts = allocated, c.starts+1
-	return 0
+	return 0, 0
 }
 
 // honoured is the target that admission goes by: nothing, without a link or once the hold has ended. After a fall, a

@@ -113,7 +113,7 @@ type cluster struct {
 	lease   grant.Lease
 	deaf    bool // Settle no end.
 	held    []link.Held
-	answers map[container.ID]container.Refusal
+	answers map[container.ID]link.Answer
 	ends    map[container.ID][]container.End // Each time it was reported.
 	chunks  chan *link.LogChunk
 }
@@ -125,7 +125,7 @@ func newCluster(t testing.TB, cpus int, flags ...string) *cluster {
 func newClusterOn(t testing.TB, node *linuxtest.Node, flags ...string) *cluster {
 	c := &cluster{
 		Node: node, t: t, lease: grant.Lease{Hold: time.Hour, Expiry: 2 * time.Hour},
-		answers: map[container.ID]container.Refusal{}, ends: map[container.ID][]container.End{}, chunks: make(chan *link.LogChunk, 1),
+		answers: map[container.ID]link.Answer{}, ends: map[container.ID][]container.End{}, chunks: make(chan *link.LogChunk, 1),
 	}
 	ca := pkitest.New(t)
 	config := ca.Credentials(pki.Broker, "broker").ServerTLS(pki.Node)
@@ -195,7 +195,7 @@ func (c *cluster) receive(conn *wire.Conn, m wire.Message) {
 			c.held = r.Held
 		}
 		for _, a := range r.Answers {
-			c.answers[a.ID] = a.Refusal
+			c.answers[a.ID] = a
 		}
 		for _, e := range r.Ends {
 			if c.ends[e.ID] = append(c.ends[e.ID], e.End); !c.deaf {
@@ -231,17 +231,22 @@ func (c *cluster) until(what string, ok func() bool) {
 }
 
 // offer sends a start, and returns the node's answer.
-func (c *cluster) offer(id container.ID, spec *container.Spec) (refusal container.Refusal) {
+func (c *cluster) offer(id container.ID, spec *container.Spec) container.Refusal {
+	c.t.Helper()
+	return c.answerTo(id, spec).Refusal
+}
+
+func (c *cluster) answerTo(id container.ID, spec *container.Spec) (answer link.Answer) {
 	c.t.Helper()
 	c.with(func() {
 		delete(c.answers, id)
 		c.send(&link.Order{Starts: []link.Start{{ID: id, Version: c.terms.Version, Spec: spec}}})
 	})
 	c.until("the start is answered", func() (ok bool) {
-		refusal, ok = c.answers[id]
+		answer, ok = c.answers[id]
 		return ok
 	})
-	return refusal
+	return answer
 }
 
 // start retries refusals that a moving offer can cause.

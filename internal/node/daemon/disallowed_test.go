@@ -20,7 +20,8 @@ func TestAnAgentSaysWhichPartOfASpecItRefuses(t *testing.T) {
 	} {
 		spec.Command, spec.Request = []string{"true"}, grant.Resources{CPU: grant.Core / 10, Memory: 64 * grant.MiB}
 		linuxtest.Patiently(t, "a refusal of its "+want.Error(), func() bool {
-			return c.offer(container.ID(want.Error()), &spec) == container.NotAllowed.For(want)
+			answer := c.answerTo(container.ID(want.Error()), &spec)
+			return answer.Refusal == container.NotAllowed && answer.Disallowed == want
 		})
 	}
 }

@@ -1121,7 +1121,9 @@ type StopRequest struct {
 	// At most 4,096.
 	Ids []string `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
 	// As in Allocation, for all of the ids. It matters only for an id that has no record.
-	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Optional. The record of each id that is unfinished keeps it.
+	Reason        StopReason `protobuf:"varint,4,opt,name=reason,proto3,enum=sublet.v1.StopReason" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1177,13 @@ func (x *StopRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *StopRequest) GetReason() StopReason {
+	if x != nil {
+		return x.Reason
+	}
+	return StopReason_STOP_REASON_UNSPECIFIED
 }
 
 // Every id that is not listed here is stopped, or was final already.
@@ -2040,11 +2049,12 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.sublet.v1.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12,\n" +
 	"\arefusal\x18\x04 \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\x12&\n" +
-	"\x05grant\x18\x05 \x01(\v2\x10.sublet.v1.GrantR\x05grant\"Q\n" +
+	"\x05grant\x18\x05 \x01(\v2\x10.sublet.v1.GrantR\x05grant\"\x80\x01\n" +
 	"\vStopRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"F\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12-\n" +
+	"\x06reason\x18\x04 \x01(\x0e2\x15.sublet.v1.StopReasonR\x06reason\"F\n" +
 	"\fStopResponse\x12\x18\n" +
 	"\aexpired\x18\x01 \x03(\tR\aexpired\x12\x1c\n" +
 	"\tconflicts\x18\x02 \x03(\tR\tconflicts\"\x89\x01\n" +
@@ -2180,9 +2190,10 @@ var file_sublet_v1_scheduler_proto_goTypes = []any{
 	(*Grant)(nil),                     // 32: sublet.v1.Grant
 	(*Spec)(nil),                      // 33: sublet.v1.Spec
 	(Refusal)(0),                      // 34: sublet.v1.Refusal
-	(*durationpb.Duration)(nil),       // 35: google.protobuf.Duration
-	(State)(0),                        // 36: sublet.v1.State
-	(Reason)(0),                       // 37: sublet.v1.Reason
+	(StopReason)(0),                   // 35: sublet.v1.StopReason
+	(*durationpb.Duration)(nil),       // 36: google.protobuf.Duration
+	(State)(0),                        // 37: sublet.v1.State
+	(Reason)(0),                       // 38: sublet.v1.Reason
 }
 var file_sublet_v1_scheduler_proto_depIdxs = []int32{
 	29, // 0: sublet.v1.OpenSessionResponse.brokers:type_name -> sublet.v1.Broker
@@ -2201,47 +2212,48 @@ var file_sublet_v1_scheduler_proto_depIdxs = []int32{
 	0,  // 13: sublet.v1.Answer.outcome:type_name -> sublet.v1.Outcome
 	34, // 14: sublet.v1.Answer.refusal:type_name -> sublet.v1.Refusal
 	32, // 15: sublet.v1.Answer.grant:type_name -> sublet.v1.Grant
-	35, // 16: sublet.v1.ReadEndsRequest.wait:type_name -> google.protobuf.Duration
-	30, // 17: sublet.v1.ReadEndsResponse.containers:type_name -> sublet.v1.Container
-	30, // 18: sublet.v1.GetContainerResponse.container:type_name -> sublet.v1.Container
-	36, // 19: sublet.v1.ListContainersRequest.states:type_name -> sublet.v1.State
-	37, // 20: sublet.v1.ListContainersRequest.reason:type_name -> sublet.v1.Reason
-	30, // 21: sublet.v1.ListContainersResponse.containers:type_name -> sublet.v1.Container
-	1,  // 22: sublet.v1.SchedulerService.OpenSession:input_type -> sublet.v1.OpenSessionRequest
-	1,  // 23: sublet.v1.SchedulerService.OpenSessionStream:input_type -> sublet.v1.OpenSessionRequest
-	3,  // 24: sublet.v1.SchedulerService.Heartbeat:input_type -> sublet.v1.HeartbeatRequest
-	5,  // 25: sublet.v1.SchedulerService.ListGrants:input_type -> sublet.v1.ListGrantsRequest
-	7,  // 26: sublet.v1.SchedulerService.GetGrant:input_type -> sublet.v1.GetGrantRequest
-	9,  // 27: sublet.v1.SchedulerService.WatchGrants:input_type -> sublet.v1.WatchGrantsRequest
-	12, // 28: sublet.v1.SchedulerService.Allocate:input_type -> sublet.v1.AllocateRequest
-	12, // 29: sublet.v1.SchedulerService.AllocateStream:input_type -> sublet.v1.AllocateRequest
-	16, // 30: sublet.v1.SchedulerService.Stop:input_type -> sublet.v1.StopRequest
-	18, // 31: sublet.v1.SchedulerService.ReadEnds:input_type -> sublet.v1.ReadEndsRequest
-	19, // 32: sublet.v1.SchedulerService.FollowEnds:input_type -> sublet.v1.FollowEndsRequest
-	21, // 33: sublet.v1.SchedulerService.GetContainer:input_type -> sublet.v1.GetContainerRequest
-	23, // 34: sublet.v1.SchedulerService.ListContainers:input_type -> sublet.v1.ListContainersRequest
-	27, // 35: sublet.v1.SchedulerService.ReadLogs:input_type -> sublet.v1.ReadLogsRequest
-	25, // 36: sublet.v1.SchedulerService.DeleteCheckpoints:input_type -> sublet.v1.DeleteCheckpointsRequest
-	2,  // 37: sublet.v1.SchedulerService.OpenSession:output_type -> sublet.v1.OpenSessionResponse
-	2,  // 38: sublet.v1.SchedulerService.OpenSessionStream:output_type -> sublet.v1.OpenSessionResponse
-	4,  // 39: sublet.v1.SchedulerService.Heartbeat:output_type -> sublet.v1.HeartbeatResponse
-	6,  // 40: sublet.v1.SchedulerService.ListGrants:output_type -> sublet.v1.ListGrantsResponse
-	8,  // 41: sublet.v1.SchedulerService.GetGrant:output_type -> sublet.v1.GetGrantResponse
-	10, // 42: sublet.v1.SchedulerService.WatchGrants:output_type -> sublet.v1.WatchGrantsResponse
-	14, // 43: sublet.v1.SchedulerService.Allocate:output_type -> sublet.v1.AllocateResponse
-	14, // 44: sublet.v1.SchedulerService.AllocateStream:output_type -> sublet.v1.AllocateResponse
-	17, // 45: sublet.v1.SchedulerService.Stop:output_type -> sublet.v1.StopResponse
-	20, // 46: sublet.v1.SchedulerService.ReadEnds:output_type -> sublet.v1.ReadEndsResponse
-	20, // 47: sublet.v1.SchedulerService.FollowEnds:output_type -> sublet.v1.ReadEndsResponse
-	22, // 48: sublet.v1.SchedulerService.GetContainer:output_type -> sublet.v1.GetContainerResponse
-	24, // 49: sublet.v1.SchedulerService.ListContainers:output_type -> sublet.v1.ListContainersResponse
-	28, // 50: sublet.v1.SchedulerService.ReadLogs:output_type -> sublet.v1.ReadLogsResponse
-	26, // 51: sublet.v1.SchedulerService.DeleteCheckpoints:output_type -> sublet.v1.DeleteCheckpointsResponse
-	37, // [37:52] is the sub-list for method output_type
-	22, // [22:37] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	35, // 16: sublet.v1.StopRequest.reason:type_name -> sublet.v1.StopReason
+	36, // 17: sublet.v1.ReadEndsRequest.wait:type_name -> google.protobuf.Duration
+	30, // 18: sublet.v1.ReadEndsResponse.containers:type_name -> sublet.v1.Container
+	30, // 19: sublet.v1.GetContainerResponse.container:type_name -> sublet.v1.Container
+	37, // 20: sublet.v1.ListContainersRequest.states:type_name -> sublet.v1.State
+	38, // 21: sublet.v1.ListContainersRequest.reason:type_name -> sublet.v1.Reason
+	30, // 22: sublet.v1.ListContainersResponse.containers:type_name -> sublet.v1.Container
+	1,  // 23: sublet.v1.SchedulerService.OpenSession:input_type -> sublet.v1.OpenSessionRequest
+	1,  // 24: sublet.v1.SchedulerService.OpenSessionStream:input_type -> sublet.v1.OpenSessionRequest
+	3,  // 25: sublet.v1.SchedulerService.Heartbeat:input_type -> sublet.v1.HeartbeatRequest
+	5,  // 26: sublet.v1.SchedulerService.ListGrants:input_type -> sublet.v1.ListGrantsRequest
+	7,  // 27: sublet.v1.SchedulerService.GetGrant:input_type -> sublet.v1.GetGrantRequest
+	9,  // 28: sublet.v1.SchedulerService.WatchGrants:input_type -> sublet.v1.WatchGrantsRequest
+	12, // 29: sublet.v1.SchedulerService.Allocate:input_type -> sublet.v1.AllocateRequest
+	12, // 30: sublet.v1.SchedulerService.AllocateStream:input_type -> sublet.v1.AllocateRequest
+	16, // 31: sublet.v1.SchedulerService.Stop:input_type -> sublet.v1.StopRequest
+	18, // 32: sublet.v1.SchedulerService.ReadEnds:input_type -> sublet.v1.ReadEndsRequest
+	19, // 33: sublet.v1.SchedulerService.FollowEnds:input_type -> sublet.v1.FollowEndsRequest
+	21, // 34: sublet.v1.SchedulerService.GetContainer:input_type -> sublet.v1.GetContainerRequest
+	23, // 35: sublet.v1.SchedulerService.ListContainers:input_type -> sublet.v1.ListContainersRequest
+	27, // 36: sublet.v1.SchedulerService.ReadLogs:input_type -> sublet.v1.ReadLogsRequest
+	25, // 37: sublet.v1.SchedulerService.DeleteCheckpoints:input_type -> sublet.v1.DeleteCheckpointsRequest
+	2,  // 38: sublet.v1.SchedulerService.OpenSession:output_type -> sublet.v1.OpenSessionResponse
+	2,  // 39: sublet.v1.SchedulerService.OpenSessionStream:output_type -> sublet.v1.OpenSessionResponse
+	4,  // 40: sublet.v1.SchedulerService.Heartbeat:output_type -> sublet.v1.HeartbeatResponse
+	6,  // 41: sublet.v1.SchedulerService.ListGrants:output_type -> sublet.v1.ListGrantsResponse
+	8,  // 42: sublet.v1.SchedulerService.GetGrant:output_type -> sublet.v1.GetGrantResponse
+	10, // 43: sublet.v1.SchedulerService.WatchGrants:output_type -> sublet.v1.WatchGrantsResponse
+	14, // 44: sublet.v1.SchedulerService.Allocate:output_type -> sublet.v1.AllocateResponse
+	14, // 45: sublet.v1.SchedulerService.AllocateStream:output_type -> sublet.v1.AllocateResponse
+	17, // 46: sublet.v1.SchedulerService.Stop:output_type -> sublet.v1.StopResponse
+	20, // 47: sublet.v1.SchedulerService.ReadEnds:output_type -> sublet.v1.ReadEndsResponse
+	20, // 48: sublet.v1.SchedulerService.FollowEnds:output_type -> sublet.v1.ReadEndsResponse
+	22, // 49: sublet.v1.SchedulerService.GetContainer:output_type -> sublet.v1.GetContainerResponse
+	24, // 50: sublet.v1.SchedulerService.ListContainers:output_type -> sublet.v1.ListContainersResponse
+	28, // 51: sublet.v1.SchedulerService.ReadLogs:output_type -> sublet.v1.ReadLogsResponse
+	26, // 52: sublet.v1.SchedulerService.DeleteCheckpoints:output_type -> sublet.v1.DeleteCheckpointsResponse
+	38, // [38:53] is the sub-list for method output_type
+	23, // [23:38] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_scheduler_proto_init() }

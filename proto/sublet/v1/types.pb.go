@@ -410,6 +410,63 @@ func (Refusal) EnumDescriptor() ([]byte, []int) {
 	return file_sublet_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
+// Why a scheduler stopped a container. Brokers only keep it. The highest that was given before the end stands.
+type StopReason int32
+
+const (
+	// None was given, or a broker or a member of the ledger was still of 0.4.0.
+	StopReason_STOP_REASON_UNSPECIFIED StopReason = 0
+	// Only this container is given up. Its task may run again.
+	StopReason_STOP_REASON_ATTEMPT StopReason = 1
+	// Its task is cancelled.
+	StopReason_STOP_REASON_TASK StopReason = 2
+	// All the tasks of its job are.
+	StopReason_STOP_REASON_JOB StopReason = 3
+)
+
+// Enum value maps for StopReason.
+var (
+	StopReason_name = map[int32]string{
+		0: "STOP_REASON_UNSPECIFIED",
+		1: "STOP_REASON_ATTEMPT",
+		2: "STOP_REASON_TASK",
+		3: "STOP_REASON_JOB",
+	}
+	StopReason_value = map[string]int32{
+		"STOP_REASON_UNSPECIFIED": 0,
+		"STOP_REASON_ATTEMPT":     1,
+		"STOP_REASON_TASK":        2,
+		"STOP_REASON_JOB":         3,
+	}
+)
+
+func (x StopReason) Enum() *StopReason {
+	p := new(StopReason)
+	*p = x
+	return p
+}
+
+func (x StopReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StopReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_sublet_v1_types_proto_enumTypes[5].Descriptor()
+}
+
+func (StopReason) Type() protoreflect.EnumType {
+	return &file_sublet_v1_types_proto_enumTypes[5]
+}
+
+func (x StopReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StopReason.Descriptor instead.
+func (StopReason) EnumDescriptor() ([]byte, []int) {
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{5}
+}
+
 // The part of a spec that a node does not allow.
 type Disallowed int32
 
@@ -459,11 +516,11 @@ func (x Disallowed) String() string {
 }
 
 func (Disallowed) Descriptor() protoreflect.EnumDescriptor {
-	return file_sublet_v1_types_proto_enumTypes[5].Descriptor()
+	return file_sublet_v1_types_proto_enumTypes[6].Descriptor()
 }
 
 func (Disallowed) Type() protoreflect.EnumType {
-	return &file_sublet_v1_types_proto_enumTypes[5]
+	return &file_sublet_v1_types_proto_enumTypes[6]
 }
 
 func (x Disallowed) Number() protoreflect.EnumNumber {
@@ -472,7 +529,7 @@ func (x Disallowed) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Disallowed.Descriptor instead.
 func (Disallowed) EnumDescriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 // An amount of CPU and of memory.
@@ -1494,6 +1551,8 @@ type Container struct {
 	State   State                  `protobuf:"varint,5,opt,name=state,proto3,enum=sublet.v1.State" json:"state,omitempty"`
 	// A stop is committed, and the end has not come yet.
 	Stopping bool `protobuf:"varint,6,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// Set from the stop on, however the container then ends.
+	StopReason StopReason `protobuf:"varint,22,opt,name=stop_reason,json=stopReason,proto3,enum=sublet.v1.StopReason" json:"stop_reason,omitempty"`
 	// Set in STATE_ENDED.
 	End *End `protobuf:"bytes,7,opt,name=end,proto3" json:"end,omitempty"`
 	// Set in STATE_REFUSED.
@@ -1576,6 +1635,13 @@ func (x *Container) GetStopping() bool {
 		return x.Stopping
 	}
 	return false
+}
+
+func (x *Container) GetStopReason() StopReason {
+	if x != nil {
+		return x.StopReason
+	}
+	return StopReason_STOP_REASON_UNSPECIFIED
 }
 
 func (x *Container) GetEnd() *End {
@@ -2081,14 +2147,16 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\tread_only\x18\x03 \x01(\bR\breadOnly\"7\n" +
 	"\x05Login\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
-	"\bpassword\x18\x02 \x01(\tR\bpassword\"\xf5\x02\n" +
+	"\bpassword\x18\x02 \x01(\tR\bpassword\"\xad\x03\n" +
 	"\tContainer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12.\n" +
 	"\arequest\x18\x04 \x01(\v2\x14.sublet.v1.ResourcesR\arequest\x12&\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x10.sublet.v1.StateR\x05state\x12\x1a\n" +
-	"\bstopping\x18\x06 \x01(\bR\bstopping\x12 \n" +
+	"\bstopping\x18\x06 \x01(\bR\bstopping\x126\n" +
+	"\vstop_reason\x18\x16 \x01(\x0e2\x15.sublet.v1.StopReasonR\n" +
+	"stopReason\x12 \n" +
 	"\x03end\x18\a \x01(\v2\x0e.sublet.v1.EndR\x03end\x12,\n" +
 	"\arefusal\x18\b \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\x125\n" +
 	"\n" +
@@ -2185,7 +2253,13 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x11REFUSAL_WITHDRAWN\x10\x06\x12\x17\n" +
 	"\x13REFUSAL_NOT_ALLOWED\x10\a\x12\x16\n" +
 	"\x12REFUSAL_OVERLOADED\x10\b\x12\x15\n" +
-	"\x11REFUSAL_POOL_FULL\x10\t*\xb3\x01\n" +
+	"\x11REFUSAL_POOL_FULL\x10\t*m\n" +
+	"\n" +
+	"StopReason\x12\x1b\n" +
+	"\x17STOP_REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13STOP_REASON_ATTEMPT\x10\x01\x12\x14\n" +
+	"\x10STOP_REASON_TASK\x10\x02\x12\x13\n" +
+	"\x0fSTOP_REASON_JOB\x10\x03*\xb3\x01\n" +
 	"\n" +
 	"Disallowed\x12\x1a\n" +
 	"\x16DISALLOWED_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -2208,7 +2282,7 @@ func file_sublet_v1_types_proto_rawDescGZIP() []byte {
 	return file_sublet_v1_types_proto_rawDescData
 }
 
-var file_sublet_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_sublet_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_sublet_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_sublet_v1_types_proto_goTypes = []any{
 	(Arch)(0),                     // 0: sublet.v1.Arch
@@ -2216,65 +2290,67 @@ var file_sublet_v1_types_proto_goTypes = []any{
 	(Cause)(0),                    // 2: sublet.v1.Cause
 	(Reason)(0),                   // 3: sublet.v1.Reason
 	(Refusal)(0),                  // 4: sublet.v1.Refusal
-	(Disallowed)(0),               // 5: sublet.v1.Disallowed
-	(*Resources)(nil),             // 6: sublet.v1.Resources
-	(*Grant)(nil),                 // 7: sublet.v1.Grant
-	(*Outlook)(nil),               // 8: sublet.v1.Outlook
-	(*Team)(nil),                  // 9: sublet.v1.Team
-	(*Spec)(nil),                  // 10: sublet.v1.Spec
-	(*File)(nil),                  // 11: sublet.v1.File
-	(*SecretRef)(nil),             // 12: sublet.v1.SecretRef
-	(*Mount)(nil),                 // 13: sublet.v1.Mount
-	(*Login)(nil),                 // 14: sublet.v1.Login
-	(*Container)(nil),             // 15: sublet.v1.Container
-	(*End)(nil),                   // 16: sublet.v1.End
-	(*ContainerUsage)(nil),        // 17: sublet.v1.ContainerUsage
-	(*LiveUsage)(nil),             // 18: sublet.v1.LiveUsage
-	(*Broker)(nil),                // 19: sublet.v1.Broker
-	nil,                           // 20: sublet.v1.Spec.EnvEntry
-	nil,                           // 21: sublet.v1.Spec.LabelsEntry
-	nil,                           // 22: sublet.v1.Spec.NodeSelectorEntry
-	nil,                           // 23: sublet.v1.LiveUsage.AddressesEntry
-	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(StopReason)(0),               // 5: sublet.v1.StopReason
+	(Disallowed)(0),               // 6: sublet.v1.Disallowed
+	(*Resources)(nil),             // 7: sublet.v1.Resources
+	(*Grant)(nil),                 // 8: sublet.v1.Grant
+	(*Outlook)(nil),               // 9: sublet.v1.Outlook
+	(*Team)(nil),                  // 10: sublet.v1.Team
+	(*Spec)(nil),                  // 11: sublet.v1.Spec
+	(*File)(nil),                  // 12: sublet.v1.File
+	(*SecretRef)(nil),             // 13: sublet.v1.SecretRef
+	(*Mount)(nil),                 // 14: sublet.v1.Mount
+	(*Login)(nil),                 // 15: sublet.v1.Login
+	(*Container)(nil),             // 16: sublet.v1.Container
+	(*End)(nil),                   // 17: sublet.v1.End
+	(*ContainerUsage)(nil),        // 18: sublet.v1.ContainerUsage
+	(*LiveUsage)(nil),             // 19: sublet.v1.LiveUsage
+	(*Broker)(nil),                // 20: sublet.v1.Broker
+	nil,                           // 21: sublet.v1.Spec.EnvEntry
+	nil,                           // 22: sublet.v1.Spec.LabelsEntry
+	nil,                           // 23: sublet.v1.Spec.NodeSelectorEntry
+	nil,                           // 24: sublet.v1.LiveUsage.AddressesEntry
+	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
 }
 var file_sublet_v1_types_proto_depIdxs = []int32{
-	6,  // 0: sublet.v1.Grant.target:type_name -> sublet.v1.Resources
-	6,  // 1: sublet.v1.Grant.amount:type_name -> sublet.v1.Resources
-	6,  // 2: sublet.v1.Grant.allocated:type_name -> sublet.v1.Resources
-	8,  // 3: sublet.v1.Grant.outlook:type_name -> sublet.v1.Outlook
+	7,  // 0: sublet.v1.Grant.target:type_name -> sublet.v1.Resources
+	7,  // 1: sublet.v1.Grant.amount:type_name -> sublet.v1.Resources
+	7,  // 2: sublet.v1.Grant.allocated:type_name -> sublet.v1.Resources
+	9,  // 3: sublet.v1.Grant.outlook:type_name -> sublet.v1.Outlook
 	0,  // 4: sublet.v1.Grant.arch:type_name -> sublet.v1.Arch
-	6,  // 5: sublet.v1.Grant.guests:type_name -> sublet.v1.Resources
-	6,  // 6: sublet.v1.Outlook.minute:type_name -> sublet.v1.Resources
-	6,  // 7: sublet.v1.Outlook.ten_minutes:type_name -> sublet.v1.Resources
-	6,  // 8: sublet.v1.Outlook.hour:type_name -> sublet.v1.Resources
-	6,  // 9: sublet.v1.Team.quota:type_name -> sublet.v1.Resources
-	20, // 10: sublet.v1.Spec.env:type_name -> sublet.v1.Spec.EnvEntry
-	13, // 11: sublet.v1.Spec.mounts:type_name -> sublet.v1.Mount
-	11, // 12: sublet.v1.Spec.files:type_name -> sublet.v1.File
-	12, // 13: sublet.v1.Spec.secrets:type_name -> sublet.v1.SecretRef
-	14, // 14: sublet.v1.Spec.login:type_name -> sublet.v1.Login
-	6,  // 15: sublet.v1.Spec.request:type_name -> sublet.v1.Resources
-	24, // 16: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
-	24, // 17: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
-	21, // 18: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
-	24, // 19: sublet.v1.Spec.patience:type_name -> google.protobuf.Duration
-	22, // 20: sublet.v1.Spec.node_selector:type_name -> sublet.v1.Spec.NodeSelectorEntry
-	6,  // 21: sublet.v1.Container.request:type_name -> sublet.v1.Resources
+	7,  // 5: sublet.v1.Grant.guests:type_name -> sublet.v1.Resources
+	7,  // 6: sublet.v1.Outlook.minute:type_name -> sublet.v1.Resources
+	7,  // 7: sublet.v1.Outlook.ten_minutes:type_name -> sublet.v1.Resources
+	7,  // 8: sublet.v1.Outlook.hour:type_name -> sublet.v1.Resources
+	7,  // 9: sublet.v1.Team.quota:type_name -> sublet.v1.Resources
+	21, // 10: sublet.v1.Spec.env:type_name -> sublet.v1.Spec.EnvEntry
+	14, // 11: sublet.v1.Spec.mounts:type_name -> sublet.v1.Mount
+	12, // 12: sublet.v1.Spec.files:type_name -> sublet.v1.File
+	13, // 13: sublet.v1.Spec.secrets:type_name -> sublet.v1.SecretRef
+	15, // 14: sublet.v1.Spec.login:type_name -> sublet.v1.Login
+	7,  // 15: sublet.v1.Spec.request:type_name -> sublet.v1.Resources
+	25, // 16: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
+	25, // 17: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
+	22, // 18: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
+	25, // 19: sublet.v1.Spec.patience:type_name -> google.protobuf.Duration
+	23, // 20: sublet.v1.Spec.node_selector:type_name -> sublet.v1.Spec.NodeSelectorEntry
+	7,  // 21: sublet.v1.Container.request:type_name -> sublet.v1.Resources
 	1,  // 22: sublet.v1.Container.state:type_name -> sublet.v1.State
-	16, // 23: sublet.v1.Container.end:type_name -> sublet.v1.End
-	4,  // 24: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
-	5,  // 25: sublet.v1.Container.disallowed:type_name -> sublet.v1.Disallowed
-	25, // 26: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
-	3,  // 27: sublet.v1.End.reason:type_name -> sublet.v1.Reason
-	17, // 28: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
-	2,  // 29: sublet.v1.End.cause:type_name -> sublet.v1.Cause
-	23, // 30: sublet.v1.LiveUsage.addresses:type_name -> sublet.v1.LiveUsage.AddressesEntry
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	5,  // 23: sublet.v1.Container.stop_reason:type_name -> sublet.v1.StopReason
+	17, // 24: sublet.v1.Container.end:type_name -> sublet.v1.End
+	4,  // 25: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
+	6,  // 26: sublet.v1.Container.disallowed:type_name -> sublet.v1.Disallowed
+	26, // 27: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
+	3,  // 28: sublet.v1.End.reason:type_name -> sublet.v1.Reason
+	18, // 29: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
+	2,  // 30: sublet.v1.End.cause:type_name -> sublet.v1.Cause
+	24, // 31: sublet.v1.LiveUsage.addresses:type_name -> sublet.v1.LiveUsage.AddressesEntry
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_types_proto_init() }
@@ -2288,7 +2364,7 @@ func file_sublet_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_types_proto_rawDesc), len(file_sublet_v1_types_proto_rawDesc)),
-			NumEnums:      6,
+			NumEnums:      7,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,

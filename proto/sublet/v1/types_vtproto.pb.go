@@ -967,6 +967,13 @@ func (m *Container) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StopReason != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StopReason))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Disallowed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disallowed))
 		i--
@@ -1769,6 +1776,9 @@ func (m *Container) SizeVT() (n int) {
 	}
 	if m.Disallowed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Disallowed))
+	}
+	if m.StopReason != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StopReason))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5004,6 +5014,25 @@ func (m *Container) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Disallowed |= Disallowed(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StopReason", wireType)
+			}
+			m.StopReason = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StopReason |= StopReason(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

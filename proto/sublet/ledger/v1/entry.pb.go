@@ -1173,12 +1173,14 @@ func (x *End) GetSqueezedNanos() int64 {
 }
 
 type Change struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	State         uint32                 `protobuf:"varint,3,opt,name=state,proto3" json:"state,omitempty"`
-	End           *End                   `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
-	Refusal       uint32                 `protobuf:"varint,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Epoch   uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Id      string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	State   uint32                 `protobuf:"varint,3,opt,name=state,proto3" json:"state,omitempty"`
+	End     *End                   `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	Refusal uint32                 `protobuf:"varint,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Format 5.
+	Disallowed    uint32 `protobuf:"varint,6,opt,name=disallowed,proto3" json:"disallowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1244,6 +1246,13 @@ func (x *Change) GetEnd() *End {
 func (x *Change) GetRefusal() uint32 {
 	if x != nil {
 		return x.Refusal
+	}
+	return 0
+}
+
+func (x *Change) GetDisallowed() uint32 {
+	if x != nil {
+		return x.Disallowed
 	}
 	return 0
 }
@@ -1548,10 +1557,12 @@ func (x *Open) GetReplaces() uint64 {
 }
 
 type Stop struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Session       uint32                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	Cursor        *Cursor                `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Session uint32                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	Cursor  *Cursor                `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Format 5.
+	Reason        uint32 `protobuf:"varint,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1605,6 +1616,13 @@ func (x *Stop) GetCursor() *Cursor {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *Stop) GetReason() uint32 {
+	if x != nil {
+		return x.Reason
+	}
+	return 0
 }
 
 type Allocate struct {
@@ -2938,13 +2956,16 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\fleft_message\x18\v \x01(\bR\vleftMessage\x12)\n" +
 	"\x10saves_checkpoint\x18\f \x01(\bR\x0fsavesCheckpoint\x12*\n" +
 	"\x11peak_memory_bytes\x18< \x01(\x03R\x0fpeakMemoryBytes\x12%\n" +
-	"\x0esqueezed_nanos\x18= \x01(\x03R\rsqueezedNanos\"\x87\x01\n" +
+	"\x0esqueezed_nanos\x18= \x01(\x03R\rsqueezedNanos\"\xa7\x01\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\rR\x05state\x12'\n" +
 	"\x03end\x18\x04 \x01(\v2\x15.sublet.ledger.v1.EndR\x03end\x12\x18\n" +
-	"\arefusal\x18\x05 \x01(\rR\arefusal\"@\n" +
+	"\arefusal\x18\x05 \x01(\rR\arefusal\x12\x1e\n" +
+	"\n" +
+	"disallowed\x18\x06 \x01(\rR\n" +
+	"disallowed\"@\n" +
 	"\x05Ended\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x03end\x18\x02 \x01(\v2\x15.sublet.ledger.v1.EndR\x03end\"s\n" +
@@ -2969,11 +2990,12 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04Open\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x18\n" +
 	"\astandby\x18\x02 \x01(\bR\astandby\x12\x1a\n" +
-	"\breplaces\x18\x03 \x01(\x04R\breplaces\"b\n" +
+	"\breplaces\x18\x03 \x01(\x04R\breplaces\"z\n" +
 	"\x04Stop\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\rR\asession\x120\n" +
-	"\x06cursor\x18\x03 \x01(\v2\x18.sublet.ledger.v1.CursorR\x06cursor\"\xec\x01\n" +
+	"\x06cursor\x18\x03 \x01(\v2\x18.sublet.ledger.v1.CursorR\x06cursor\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\rR\x06reason\"\xec\x01\n" +
 	"\bAllocate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\rR\asession\x120\n" +

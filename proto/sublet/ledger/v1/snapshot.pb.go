@@ -805,17 +805,19 @@ func (x *Node) GetPart() string {
 }
 
 type Record struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Pool       string                 `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
-	Node       string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
-	Cpu        int64                  `protobuf:"varint,4,opt,name=cpu,proto3" json:"cpu,omitempty"`
-	Memory     int64                  `protobuf:"varint,5,opt,name=memory,proto3" json:"memory,omitempty"`
-	State      uint32                 `protobuf:"varint,6,opt,name=state,proto3" json:"state,omitempty"`
-	Stopping   bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	End        *End                   `protobuf:"bytes,8,opt,name=end,proto3" json:"end,omitempty"`
-	Refusal    uint32                 `protobuf:"varint,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Disallowed uint32                 `protobuf:"varint,21,opt,name=disallowed,proto3" json:"disallowed,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Pool     string                 `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
+	Node     string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	Cpu      int64                  `protobuf:"varint,4,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	Memory   int64                  `protobuf:"varint,5,opt,name=memory,proto3" json:"memory,omitempty"`
+	State    uint32                 `protobuf:"varint,6,opt,name=state,proto3" json:"state,omitempty"`
+	Stopping bool                   `protobuf:"varint,7,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	End      *End                   `protobuf:"bytes,8,opt,name=end,proto3" json:"end,omitempty"`
+	Refusal  uint32                 `protobuf:"varint,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// These two are of format 5.
+	Disallowed uint32 `protobuf:"varint,21,opt,name=disallowed,proto3" json:"disallowed,omitempty"`
+	StopReason uint32 `protobuf:"varint,22,opt,name=stop_reason,json=stopReason,proto3" json:"stop_reason,omitempty"`
 	// These two are set only in a snapshot.
 	Digest uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
 	Place  uint64 `protobuf:"varint,11,opt,name=place,proto3" json:"place,omitempty"`
@@ -925,6 +927,13 @@ func (x *Record) GetDisallowed() uint32 {
 	return 0
 }
 
+func (x *Record) GetStopReason() uint32 {
+	if x != nil {
+		return x.StopReason
+	}
+	return 0
+}
+
 func (x *Record) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
@@ -1029,7 +1038,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	" \x01(\tR\x04boot\x12\x18\n" +
 	"\asquared\x18\v \x01(\x04R\asquared\x12\x12\n" +
 	"\x04pool\x18\f \x01(\tR\x04pool\x12\x12\n" +
-	"\x04part\x18\r \x01(\tR\x04part\"\xc8\x02\n" +
+	"\x04part\x18\r \x01(\tR\x04part\"\xe9\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x12\n" +
@@ -1042,7 +1051,9 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\arefusal\x18\t \x01(\rR\arefusal\x12\x1e\n" +
 	"\n" +
 	"disallowed\x18\x15 \x01(\rR\n" +
-	"disallowed\x12\x16\n" +
+	"disallowed\x12\x1f\n" +
+	"\vstop_reason\x18\x16 \x01(\rR\n" +
+	"stopReason\x12\x16\n" +
 	"\x06digest\x18\n" +
 	" \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05place\x18\v \x01(\x04R\x05place\x12\x19\n" +

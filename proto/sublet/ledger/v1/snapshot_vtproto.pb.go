@@ -791,6 +791,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StopReason != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StopReason))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Disallowed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disallowed))
 		i--
@@ -1249,6 +1256,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.Disallowed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Disallowed))
+	}
+	if m.StopReason != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StopReason))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3744,6 +3754,25 @@ func (m *Record) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Disallowed |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StopReason", wireType)
+			}
+			m.StopReason = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StopReason |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

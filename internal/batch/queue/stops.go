@@ -1,0 +1,68 @@
+package queue
+
+import (
+	"slices"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/mono"
+)
+
+// The ledger keeps the reason of each stop, so a queue that lacks a cancel learns of it there, and takes no stop of its
+// own for one. A stop with no reason is read as 0.4.0 reads it: as a restart in a group, and as a cancel elsewhere.
+
+type stop struct {
+	id  container.ID
+	why container.StopReason
+}
+
+// stop has one of a task's containers stopped at the next Ready.
+func (c *Core) stop(t *task, id container.ID) { c.stops = append(c.stops, stop{id, t.stopReason()}) }
+
+func (t *task) stopReason() container.StopReason {
+	switch {
+	case !t.cancelling:
+		return container.StopAttempt
+	case t.job.cancelledWhole:
+		return container.StopJob
+	case t.job.group != nil && !t.dismissed && t.job.row.GetJob().GetFailed() > 0: // It shares the fate of its peer, which a restore may run again.
+		return container.StopAttempt
+	}
+	return container.StopTask
+}
+
+// isCancel goes only by a container that ran. A task does not count its refusals, so one of those may be from before a retry.
+func isCancel(r *container.Record) bool {
+	return r.StopReason >= container.StopTask && (r.State == container.Running || r.State == container.Ended)
+}
+
+// isOwnStop reports whether a container ended because the scheduler gave it up.
+func isOwnStop(r *container.Record) bool {
+	return r.End.Reason == container.Stopped && r.StopReason == container.StopAttempt
+}
+
+// heedCancel takes a task's newest container, if that has yet to count.
+func (c *Core) heedCancel(t *task, r *container.Record) {
+	if !isCancel(r) {
+		return
+	}
+	if !t.cancelling {
+		c.markCancelling(t)
+		c.note(t)
+	}
+	if j := t.job; r.StopReason == container.StopJob && j.Listed && !j.cancelledWhole && !slices.Contains(c.cancelledJobs, j) {
+		c.cancelledJobs = append(c.cancelledJobs, j)
+	}
+}
+
+// repeatJobCancels is for the tasks that had no container to stop. It waits until all of a job's ends have counted.
+func (c *Core) repeatJobCancels(now mono.Time) {
+	jobs := c.cancelledJobs
+	c.cancelledJobs = nil
+	for _, j := range jobs {
+		if c.aheadByJob[j] != nil {
+			c.cancelledJobs = append(c.cancelledJobs, j)
+		} else {
+			c.inTurn(now, func(now mono.Time) { c.CancelJob(now, j.ID) })
+		}
+	}
+}

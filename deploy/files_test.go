@@ -112,3 +112,16 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 		t.Errorf("%v\n%s", err, out)
 	}
 }
+
+// Containers belong to no unit, so they run until the very end of a shutdown.
+func TestAShutdownStopsTheAgentButNotTheKeeper(t *testing.T) {
+	need(t, "systemd-analyze")
+	for unit, want := range map[string]bool{"sublet-agent.service": true, "sublet-keeper.service": false, "sublet.slice": false} {
+		verify := exec.Command("systemd-analyze", "verify", "--man=no", "systemd/"+unit)
+		verify.Env = append(os.Environ(), "SYSTEMD_LOG_LEVEL=debug") // It then prints the unit as it was loaded.
+		loaded, _ := verify.Output()                                 // It fails where the programs are not installed.
+		if stops := strings.Contains(string(loaded), "Conflicts: shutdown.target"); stops != want || !strings.Contains(string(loaded), "Unit "+unit) {
+			t.Errorf("a shutdown stops %s: %v\n%s", unit, stops, loaded)
+		}
+	}
+}

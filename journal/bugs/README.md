@@ -207,6 +207,7 @@
 - [Argo could count a kill as a step's own failure](argo-counted-a-kill-as-a-failure.md)
 - [The authority locked out rightful holders, and missed some that it revoked](authority-locked-out-or-let-in.md)
 - [Batch did not refill in the test of the start hook](batch-did-not-refill-in-the-start-hooks-test.md)
+- [During a reboot, batch ran on after it was reported lost](batch-outlived-its-lease-in-a-reboot.md)
 - [Batch passed the ingress policies of its machine's pods](batch-passed-ingress-policies.md)
 - [A service pod that was bound to the machine stopped counting](bound-pod-stopped-counting.md)
 - [A task within its request failed for good as `over_memory`](cache-passed-for-over-memory.md)

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -244,12 +246,17 @@ func TestViewersCannotCrowdOutTheScheduler(t *testing.T) {
 	}
 	viewer := c.as(c.brokers[0], pki.Viewer)
 	c.eventually("the viewer's rate is refused", func() bool {
-		for range 100 {
-			if connect.CodeOf(errOf(viewer.ListRevoked(ctx, &pb.ListRevokedRequest{}))) == connect.CodeResourceExhausted {
-				return true
-			}
+		var refused atomic.Bool
+		var calls sync.WaitGroup
+		for range 100 { // At once, since in turn they may come no faster than is allowed.
+			calls.Go(func() {
+				if connect.CodeOf(errOf(viewer.ListRevoked(ctx, &pb.ListRevokedRequest{}))) == connect.CodeResourceExhausted {
+					refused.Store(true)
+				}
+			})
 		}
-		return false
+		calls.Wait()
+		return refused.Load()
 	})
 	c.addNodes(1, nil, c.brokers[1])
 	c.eventually(fmt.Sprint("the scheduler's feed works beside ", watchers, " viewers"), watch(t, c.schedule(c.brokers[0]).user, false).is("map[n0000:4000]"))

@@ -35,7 +35,7 @@ func TestAnAgentLeavesABrokerThatHasLostTheLedgerOnAnothersWord(t *testing.T) {
 		}
 	}
 	c.eventually("it is linked", isOn(cutOff))
-	time.Sleep(time.Second) // For the spare's handshake.
+	c.eventually("it has a spare", func() bool { return strings.Contains(c.log.text(), "spare kept") })
 	toLedger.Set(netfault.Conditions{Deaf: true, Mute: true})
 	c.eventually("it has moved", isOn(healthy))
 	equal(t, "it left on the warning", strings.Contains(c.log.text(), "as another broker confirms"), true)

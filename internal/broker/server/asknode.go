@@ -95,6 +95,8 @@ func (s *server) awaitMove(ctx context.Context, node string, from api.Broker) {
 	}
 }
 
+var errLinkClosed = errors.New("its link has closed")
+
 // nodeReplies pairs the questions sent on links with their replies. The callers' allowances bound it.
 type nodeReplies[Reply any] struct {
 	mu      sync.Mutex
@@ -120,7 +122,17 @@ func (n *nodeReplies[Reply]) ask(ctx context.Context, to *agent, question func(t
 	n.mu.Unlock()
 	defer n.deliver(to, tag, nil) // Forgets the question, if the node has not answered.
 	to.conn.Send(question(tag))
-	return await(ctx, reply)
+	select {
+	case r := <-reply:
+		return r, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-to.closed:
+		if len(reply) > 0 { // It was the link's last word.
+			return <-reply, nil
+		}
+		return nil, errLinkClosed
+	}
 }
 
 func (n *nodeReplies[Reply]) deliver(from *agent, tag uint64, reply *Reply) {

@@ -17,6 +17,7 @@ import (
 	"sublet.example/sublet/internal/node/planner"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/v1"
+	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
 
 func answerByExecID(_ context.Context, r *pb.ExecRequest) (*pb.ExecResponse, error) {
@@ -67,5 +68,34 @@ func TestAnExecReachesItsNodeThroughAnyBrokerAndOnlyFromItsPoolsSchedulerOrAnOpe
 		if _, err := ask(operator, bad); connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), field) {
 			t.Errorf("for a bad %sgot %v", field, err)
 		}
+	}
+}
+
+func TestACallToANodeEndsWithItsLink(t *testing.T) {
+	c, links := newCluster(t, 1), make(chan net.Conn, 100)
+	n := &node{offer: capacity, started: map[container.ID]int{}, specs: map[container.ID]*container.Spec{}}
+	credentials := c.ca.Credentials(pki.Node, "n", pki.AnyPool)
+	go must(realagent.Start(t.Context(), realagent.Options{
+		Node: "n", Machine: "n", Host: n, Lock: n, Policy: func([]byte) planner.Policy { return n }, Brokers: []string{c.brokers[0].Address},
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := dialLink(ctx, credentials, address)
+			if err == nil {
+				links <- conn
+			}
+			return conn, err
+		},
+		Exec: func(context.Context, *pb.ExecRequest) (*pb.ExecResponse, error) {
+			for len(links) > 0 {
+				_ = (<-links).Close()
+			}
+			return new(pb.ExecResponse), nil
+		},
+	})).Run(t.Context(), nil)
+	s := c.schedule(c.brokers[0])
+	s.allocate(on(s.grants(1)[0], "a"))
+	write := &pb.ExecRequest{Id: "a", ExecId: "x", Step: &pb.ExecRequest_Write{Write: new(pb.ExecWrite)}}
+	_, err := rpc.NewExecServiceClient(s.http, s.url).Exec(t.Context(), write)
+	if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "its link has closed") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -79,10 +79,15 @@ func TestALedgerPutBackFromASnapshotIsNoticed(t *testing.T) {
 				return connect.CodeOf(err) == connect.CodeFailedPrecondition
 			})
 			s = c.schedule(b)
-			c.eventually("the status says why nothing is lent", func() bool {
-				status, _ := c.as(b, pki.Viewer).GetStatus(ctx, &pb.GetStatusRequest{})
-				return strings.Contains(strings.Join(status.GetLedgerProblems(), ""), "no work starts")
-			})
+			viewer := c.as(b, pki.Viewer)
+			heldIs := func(want bool) func() bool {
+				return func() bool {
+					status, err := viewer.GetStatus(ctx, &pb.GetStatusRequest{})
+					return err == nil && strings.Contains(strings.Join(status.GetLedgerProblems(), ""), "no work starts") == want
+				}
+			}
+			c.eventually("the status says why nothing is lent", heldIs(true))
+			c.eventuallyAfter(b.MaxLease, "the forgotten leases are over", heldIs(false))
 			after := s.grants(1)[0]
 			cluster := func(g *pb.Grant) string { return strings.Split(g.GetVersion(), ".")[0] }
 			equal(t, "the same cluster id", cluster(after) == cluster(before), false)
@@ -95,7 +100,7 @@ func TestALedgerPutBackFromASnapshotIsNoticed(t *testing.T) {
 				})
 				return done
 			})
-			problems := must(c.as(b, pki.Viewer).GetStatus(ctx, &pb.GetStatusRequest{})).GetLedgerProblems()
+			problems := must(viewer.GetStatus(ctx, &pb.GetStatusRequest{})).GetLedgerProblems()
 			equal(t, "the status says so", strings.Contains(strings.Join(problems, ""), "rolled back"), true)
 		})
 	}

@@ -31,6 +31,7 @@ const (
 // agent is one link as the core's broker.Conn. The server's lock guards its fields.
 type agent struct {
 	conn     *wire.Conn
+	closed   chan struct{} // Once nothing more will be read from it.
 	rejected string
 	movedAt  mono.Time // When it was last asked to move.
 
@@ -71,7 +72,7 @@ type visitor struct {
 // serveLink gives each report to the core before it reads the next, so a busy broker pushes back on its agents, and
 // holds no queue of its own. A link has a goroutine only while it has something to read.
 func (s *server) serveLink(secured *tls.Conn) {
-	v := &visitor{agent: agent{conn: wire.NewBrokerConn(secured)}, secured: secured}
+	v := &visitor{agent: agent{conn: wire.NewBrokerConn(secured), closed: make(chan struct{})}, secured: secured}
 	input := tlslisten.InputOf(secured)
 	var serve func()
 	serve = func() {
@@ -147,6 +148,7 @@ func (s *server) greet(v *visitor, m wire.Message) (open bool) {
 	if v.spare {
 		s.spares.remove(v.node, v.conn)
 	} else if v.spare = m.Spare != nil && s.spares.add(v.node, spare{v.conn, ledger.BrokerID(m.Spare.Of), m.Spare.RevokedVersion}); v.spare {
+		s.log.Debug("spare kept", "node", v.node)
 		return true
 	}
 	switch {
@@ -206,6 +208,7 @@ func (s *server) report(l *broker.Link, r *link.Report) {
 }
 
 func (s *server) closeLink(v *visitor, cause error) {
+	defer close(v.closed) // After the core knows, so that a call that is repeated does not come here again.
 	s.spares.countLink(-1)
 	if v.stray {
 		s.strays.Add(-1)

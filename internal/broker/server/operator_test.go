@@ -269,8 +269,12 @@ func TestAPageIsFullWhenOneBrokerHasMoreThanItsShare(t *testing.T) {
 	for _, most := range []int{1, 2} { // With room they would be sent nodes, and one that is moving is in no list.
 		c.addBroker(func(o *Options) { o.MaxLinks = most })
 	}
-	all := apipb.Each(append(c.addNodes(crowded, nil, c.brokers[0]), c.addNodes(2, nil, c.brokers[2])...), func(n *node) string { return n.name })
-	c.schedule(c.brokers[0]).grants(len(all))
+	c.nodes = crowded // Their names come last, but they link first, or one of the crowd could be sent to take their place.
+	few, s := c.addNodes(2, nil, c.brokers[2]), c.schedule(c.brokers[0])
+	s.grants(len(few))
+	c.nodes = 0
+	all := apipb.Each(append(c.addNodes(crowded, nil, c.brokers[0]), few...), func(n *node) string { return n.name })
+	s.grants(len(all))
 	viewer := c.as(c.brokers[1], pki.Viewer)
 	equal(t, "the first page", len(must(viewer.ListNodes(t.Context(), &pb.ListNodesRequest{PageSize: size})).GetNodes()), size)
 	equal(t, "all pages", fmt.Sprint(viewer.names(t, &pb.ListNodesRequest{PageSize: size})), fmt.Sprint(all))

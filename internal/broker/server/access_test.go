@@ -237,7 +237,7 @@ func TestReadersOfOutputCannotCrowdOutAnOperator(t *testing.T) {
 }
 
 func TestViewersCannotCrowdOutTheScheduler(t *testing.T) {
-	c := newCluster(t, 2)
+	c := newBusyCluster(t, 2)
 	ctx, watchers := t.Context(), 0
 	for _, b := range c.brokers {
 		for viewer := c.as(b, pki.Viewer); streamErr(viewer.WatchGrants(ctx, &pb.WatchGrantsRequest{Pool: "default"})) == nil; {

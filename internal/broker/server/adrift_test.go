@@ -3,12 +3,14 @@ package server
 import (
 	"context"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/ledger/member"
 	realagent "sublet.example/sublet/internal/node/agent"
 	"sublet.example/sublet/internal/node/planner"
 	"sublet.example/sublet/internal/pki"
@@ -36,6 +38,12 @@ func TestAnAgentLeavesABrokerThatHasLostTheLedgerOnAnothersWord(t *testing.T) {
 	}
 	c.eventually("it is linked", isOn(cutOff))
 	c.eventually("it has a spare", func() bool { return strings.Contains(c.log.text(), "spare kept") })
+	books := must(member.NewClient(member.ClientOptions{Members: c.members, Credentials: c.ca.Credentials(pki.Broker, "test")}))
+	defer books.Close()
+	c.eventually("both have been heard, so that a silence shows", func() bool {
+		overview, err := books.Overview(t.Context())
+		return err == nil && !slices.ContainsFunc(overview.Peers, func(p ledger.Peer) bool { return p.Heard == 0 })
+	})
 	toLedger.Set(netfault.Conditions{Deaf: true, Mute: true})
 	c.eventually("it has moved", isOn(healthy))
 	equal(t, "it left on the warning", strings.Contains(c.log.text(), "as another broker confirms"), true)

@@ -81,7 +81,7 @@ func TestARollbackIsNoticedThoughEveryPartHasRestartedAndNoWorkRan(t *testing.T)
 }
 
 func TestALargeRequestKeepsItsNodesLink(t *testing.T) {
-	c := newCluster(t, 1)
+	c := newBusyCluster(t, 1)
 	n, s := c.addNodes(1, nil, c.brokers[0])[0], c.schedule(c.brokers[0])
 	template, g := small(), s.grants(1)[0]
 	template.Stdin = make([]byte, 900<<10)

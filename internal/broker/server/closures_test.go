@@ -28,7 +28,7 @@ func TestTheStopSwitchWorksWithAFullPolicyAnd20000DrainedNodes(t *testing.T) {
 	if testing.Short() {
 		t.Skip("under the race detector, decoding so large a policy takes most of quorumWithin")
 	}
-	c := newCluster(t, 1)
+	c := newBusyCluster(t, 1)
 	c.addNodes(1, nil, c.brokers[0])
 	s, operator, ctx := c.schedule(c.brokers[0]), c.as(c.brokers[0], pki.Operator), t.Context()
 	s.allocate(on(s.grants(1)[0], "work"))

@@ -82,6 +82,11 @@ func listenOn(address string) net.Listener { return must(net.Listen("tcp", addre
 
 func newCluster(t *testing.T, brokers int) *cluster {
 	t.Parallel()
+	return newBusyCluster(t, brokers)
+}
+
+// newBusyCluster is for bulk work, which runs alone. Beside it, other tests' brokers would miss their own deadlines of under a second.
+func newBusyCluster(t *testing.T, brokers int) *cluster {
 	c, l := &cluster{t: t, ca: pkitest.New(t), dir: t.TempDir()}, listen()
 	t.Cleanup(func() {
 		if t.Failed() {

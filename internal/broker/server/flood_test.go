@@ -12,7 +12,7 @@ import (
 )
 
 func TestMillionsOfEmptyEntriesAreRefusedBeforeTheyAreDecoded(t *testing.T) {
-	c := newCluster(t, 1)
+	c := newBusyCluster(t, 1)
 	u := c.as(c.brokers[0], pki.Scheduler, "default")
 	const emptyAllocation = "\x12\x00"
 	for kind, body := range map[string][]byte{

@@ -265,7 +265,7 @@ func TestNodesThatLostTheirLinkAreCountedAndListed(t *testing.T) {
 
 func TestAPageIsFullWhenOneBrokerHasMoreThanItsShare(t *testing.T) {
 	const size, crowded = 3 * leastShare, 3*leastShare + 5
-	c := newCluster(t, 1)
+	c := newBusyCluster(t, 1)
 	for _, most := range []int{1, 2} { // With room they would be sent nodes, and one that is moving is in no list.
 		c.addBroker(func(o *Options) { o.MaxLinks = most })
 	}

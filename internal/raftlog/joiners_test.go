@@ -86,6 +86,9 @@ func TestAMemberWhoseOwnSnapshotEndsAfterAnInstallCanLeadAnEmptyOne(t *testing.T
 	go func() { done <- c.Member(late).Log().Compact() }()
 	await()
 	c.Cut(late, leader, empty)
+	c.Await("the others to give it up", func() bool { // Until then appends may overlap, and the cut would only delay them all.
+		return slices.Contains(c.Member(leader).Standing().Unreached, late) && slices.Contains(c.Member(empty).Standing().Unreached, late)
+	})
 	write(w, 10)
 	var snapshots []uint64
 	written := max(c.Member(leader).Standing().Applied, c.Member(empty).Standing().Applied)
@@ -101,10 +104,13 @@ func TestAMemberWhoseOwnSnapshotEndsAfterAnInstallCanLeadAnEmptyOne(t *testing.T
 	if err := <-done; err == nil {
 		t.Error("the overtaken snapshot was kept")
 	}
-	if now, _ := c.Settle(); now != late {
-		must(t, c.Member(now).Log().HandOver(c.Context(), membertest.Peer(late)))
-	}
-	awaitPhase(c, late, raftlog.Leading)
+	c.Await("it to lead", func() bool {
+		now, _ := c.Settle()
+		if now != late {
+			_ = c.Member(now).Log().HandOver(c.Context(), membertest.Peer(late)) // It gets only a second, and is tried again.
+		}
+		return now == late
+	})
 	c.Kill(empty)
 	c.Wipe(empty)
 	c.Start(empty)

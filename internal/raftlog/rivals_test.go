@@ -1,6 +1,8 @@
 package raftlog_test
 
 import (
+	"bytes"
+	"runtime/debug"
 	"testing"
 	"time"
 )
@@ -12,7 +14,7 @@ func TestAMemberThatIsSavingItsVoteInvitesNoRival(t *testing.T) {
 	for i, name := range others {
 		log := c.Member(name).Log()
 		c.OnSync(name, func() {
-			if log.Electing() {
+			if log.Electing() && bytes.Contains(debug.Stack(), []byte("raftlog.votes.")) { // Not a sync of its label beside that.
 				select {
 				case saving <- i:
 				case <-saved:

@@ -70,18 +70,11 @@ func (l *Log) AppendAsLeaderOf(term uint64, to Peer) (bool, error) {
 	return response.Success, err
 }
 
-// WouldVote asks a peer whether it would vote for this member in the next term.
-func (l *Log) WouldVote(peer Peer) bool {
-	own, response := l.Standing(), new(raft.RequestPreVoteResponse)
-	err := l.engine.Load().transport.ballots.RequestPreVote(raft.ServerID(peer.Name), raft.ServerAddress(peer.String()), &raft.RequestPreVoteRequest{
-		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(own.Name), Addr: []byte(own.Name)},
-		Term:      own.Term + 1, LastLogIndex: own.Last.Index + 1, LastLogTerm: own.Last.Term,
-	}, response)
-	return err == nil && response.Granted
+// HearsRival reports whether a pre-vote for the next term, from a better log, would now reach the library.
+func (l *Log) HearsRival() bool {
+	own := l.Standing()
+	return l.engine.Load().transport.allowed(&raft.RequestPreVoteRequest{Term: own.Term + 1, LastLogIndex: own.Last.Index + 1, LastLogTerm: own.Last.Term})
 }
-
-// Electing reports whether the member is saving a term or a vote.
-func (l *Log) Electing() bool { return l.disk.electing.Load() }
 
 func editFolder(dir string, edit func(*disk) error) error {
 	d, err := openDisk(dir, func() {}, func(error) {})

@@ -4,19 +4,21 @@ import (
 	"bytes"
 	"runtime/debug"
 	"testing"
-	"time"
 )
 
 func TestAMemberThatIsSavingItsVoteInvitesNoRival(t *testing.T) {
 	c, _ := run(t)
 	leader, others := c.Settle()
-	saving, saved := make(chan int, len(others)), make(chan struct{})
-	for i, name := range others {
-		log := c.Member(name).Log()
+	saving, saved := make(chan string, len(others)), make(chan struct{})
+	defer close(saved)
+	for _, name := range others {
+		c.Await(name+" to hear rivals", c.Member(name).Log().HearsRival)
+	}
+	for _, name := range others {
 		c.OnSync(name, func() {
-			if log.Electing() && bytes.Contains(debug.Stack(), []byte("raftlog.votes.")) { // Not a sync of its label beside that.
+			if bytes.Contains(debug.Stack(), []byte("raftlog.votes.")) {
 				select {
-				case saving <- i:
+				case saving <- name:
 				case <-saved:
 				}
 				<-saved
@@ -24,14 +26,8 @@ func TestAMemberThatIsSavingItsVoteInvitesNoRival(t *testing.T) {
 		})
 	}
 	c.Kill(leader)
-	first := <-saving
-	rival := c.Member(others[1-first]).Log()
-	candidate, _ := rival.Standing().Seat(others[first])
-	slow := time.AfterFunc(10*time.Second, func() { close(saved) })
-	if rival.WouldVote(candidate.Peer) {
-		t.Error("it offered a rival the vote that it had spent on itself")
-	}
-	if slow.Stop() {
-		close(saved)
+	c.Await("a vote", func() bool { return len(saving) > 0 })
+	if c.Member(<-saving).Log().HearsRival() {
+		t.Error("it would offer a rival the vote that it has spent on itself")
 	}
 }

@@ -8,4 +8,14 @@
 
 **Fix.** It writes once the others have given the member up, and asks for the handover until it happens. Its checks are unchanged. It then passed 20 of 20 runs with overlapping forced on.
 
-**Another test.** `TestAMemberThatIsSavingItsVoteInvitesNoRival` failed once. By reading, it [stalled the wrong sync](a-test-stalled-the-wrong-sync.md) too: that of the label, beside the last write of a vote. It now holds only a vote's sync, and still fails without the refusal that it tests.
+## The test of a rival's vote
+
+`TestAMemberThatIsSavingItsVoteInvitesNoRival` failed once on overloaded cores, and once when one sync in twelve took up to 250 ms.
+
+**A wrong guess** was that it had stalled the label's sync. It failed again when it held only a vote's.
+
+**Cause.** In both, its pre-vote went unanswered for the 10 s of the stall. By reading, an earlier message was waiting for the library, so the pre-vote was judged only after the vote was saved. That costs at most a round of an election.
+
+**Not built.** Refusing every pre-vote for a term whose vote is spent. If the request for that vote were lost, the member with the better log would never learn of the term, and neither could win.
+
+**Fix.** The test asks the transport's rule directly, before the stall and during it. It still fails without the refusal.

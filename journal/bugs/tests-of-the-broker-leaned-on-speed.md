@@ -8,6 +8,6 @@
 | `TestViewersCannotCrowdOutTheScheduler` | Calls in turn came no faster than the 200 a second that are allowed | They are made at once |
 | `TestALedgerPutBackFromASnapshotIsNoticed` | It waited 40 s for a hold of 36 s | The lease no longer counts against its patience |
 | `TestAnAgentLeavesABrokerThatHasLostTheLedgerOnAnothersWord` | It gave a handshake 1 s | It waits until the broker has the spare, and the ledger has heard both brokers. With the first wait alone it failed 14 of 21 runs on starved cores |
-| Those that do bulk work | They ran beside the rest, in one process. Brokers then missed their 800 ms for a peer, or 850 ms for the ledger | They run alone |
+| Those that do bulk work | They ran beside the rest, in one process. Brokers then missed their 800 ms for a peer, or 850 ms for the ledger | They run alone. `TestFollowEndsGivesABacklogOnceAndInOrder` also repeats a stop that was `unavailable`, as a scheduler must |
 
 What they assert is unchanged.

@@ -280,7 +280,7 @@ func TestClosingTheRequestsEndsTheStream(t *testing.T) {
 }
 
 func TestFollowEndsGivesABacklogOnceAndInOrder(t *testing.T) {
-	c := newCluster(t, 1)
+	c := newBusyCluster(t, 1)
 	s, ctx := c.schedule(c.brokers[0]), t.Context()
 	end := func(from, to int) {
 		for ; from < to; from += endsChunk / 2 {
@@ -288,7 +288,10 @@ func TestFollowEndsGivesABacklogOnceAndInOrder(t *testing.T) {
 			for i := from; i < min(to, from+endsChunk/2); i++ {
 				ids = append(ids, fmt.Sprint("id-", i))
 			}
-			must(s.Stop(ctx, &pb.StopRequest{Session: s.session, Ids: ids}))
+			c.eventually("the ledger has taken the stops", func() bool {
+				_, err := s.Stop(ctx, &pb.StopRequest{Session: s.session, Ids: ids})
+				return connect.CodeOf(err) != connect.CodeUnavailable && must(true, err)
+			})
 		}
 	}
 	// The backlog ends exactly with a chunk, so the reads beyond it find only what comes later.

@@ -121,6 +121,9 @@ func (e obstacleError) Error() string {
 	return "the folder " + e.name + ": not a directory"
 }
 
+// isSpecial reports whether something is neither file, folder nor link. Some program counts on it, and it is no older result.
+func isSpecial(info fs.FileInfo) bool { return info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 }
+
 // reach returns the deepest folder on the way to dir that exists.
 func (f *Folder) reach(dir string) (string, error) {
 	at := "."

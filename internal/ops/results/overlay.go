@@ -26,11 +26,17 @@ func (f *Folder) Check(p Place) error {
 		return err
 	} else if info != nil && info.IsDir() && !p.packed() {
 		return errors.New("a folder has that name; for a folder, end the name with a slash")
+	} else if info != nil && isSpecial(info) {
+		return errSpecial(p.name)
 	}
 	if err := unix.Access(filepath.Join(f.root.Name(), at), unix.W_OK); err != nil {
 		return fmt.Errorf("the folder %s: %w", at, err)
 	}
 	return nil
+}
+
+func errSpecial(name string) error {
+	return fmt.Errorf("%s is a pipe, a socket or a device, which is not replaced", name)
 }
 
 // LayOver saves an output among what is there, in place of the files that have its names. If any of it can't have its place,
@@ -120,6 +126,8 @@ func (o *overlay) plan(m move) error {
 		return err
 	case was == nil:
 		o.in = append(o.in, m)
+	case isSpecial(was):
+		return errSpecial(m.to)
 	case was.IsDir() && is.IsDir():
 		return o.merge(m, is, was)
 	case (was.Mode()^is.Mode())&fs.ModeSymlink != 0 && o.laidFrom(m.to) == o.place.sourceOf(m.to):

@@ -38,7 +38,7 @@ func (d *Draft) Replace(p Place, supersedes bool, write func(io.Writer) error) e
 	}
 	in := []move{{arrived, p.name}}
 	switch {
-	case there == nil, supersedes && !p.packed() && !there.IsDir():
+	case there == nil, supersedes && !p.packed() && !there.IsDir() && !isSpecial(there):
 		if err = f.move(arrived, p.name); err == nil && p.packed() {
 			f.noteLaid(p, in)
 		}
@@ -152,7 +152,7 @@ func (f *Folder) toStale(names []string) ([]move, error) {
 func (f *Folder) prune(older, newer string, supersedes bool) (gone bool) {
 	was, _ := f.look(older)
 	is, _ := f.look(newer)
-	if was == nil || is == nil || was.IsDir() != is.IsDir() {
+	if was == nil || is == nil || was.IsDir() != is.IsDir() || isSpecial(was) {
 		return false
 	}
 	if !was.IsDir() {

@@ -43,7 +43,7 @@ const (
 	LeftoversKilled = "killed"
 )
 
-// SecretFilesLabel is how many of a spec's last files are secrets. Its start fails if one would take the place of a file in an input folder.
+// SecretFilesLabel is how many of a spec's last files are secrets. No checkpoint keeps those. Its start fails if one would take the place of a file in an input folder.
 const SecretFilesLabel = ownLabels + "secret-files"
 
 // A container whose label StdinLabel is StdinPipe reads its spec's Stdin from a pipe, and any other from a file. Each opening of

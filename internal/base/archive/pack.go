@@ -81,6 +81,8 @@ type Options struct {
 	Sparse bool
 	// Match, if set, chooses among the entries of the top folder.
 	Match func(name string) bool
+	// Omit names regular files to leave out.
+	Omit []string
 }
 
 // Listing is the entries of an archive.
@@ -107,7 +109,7 @@ func listWithin(tree Tree, options Options, most int) (*Listing, error) {
 			tree: tree, sparse: options.Sparse, filled: filled, most: most, size: 2 * tarBlock, left: int64(options.Limit),
 			named: map[[2]uint64]string{}, lengths: map[string]int64{},
 		}
-		switch err := l.addAll(options.Match); {
+		switch err := l.addAll(options); {
 		case err == nil:
 			return l, nil
 		case !errors.Is(err, errManyEntries) || len(l.lengths) == 0 || filled >= int64(options.Limit)/4:
@@ -116,7 +118,7 @@ func listWithin(tree Tree, options Options, most int) (*Listing, error) {
 	}
 }
 
-func (l *Listing) addAll(match func(name string) bool) (err error) {
+func (l *Listing) addAll(options Options) (err error) {
 	if l.top, err = l.tree.Lstat("."); err != nil {
 		return err
 	}
@@ -128,10 +130,13 @@ func (l *Listing) addAll(match func(name string) bool) (err error) {
 		slices.SortFunc(infos, func(a, b fs.FileInfo) int { return cmp.Compare(a.Name(), b.Name()) })
 		for _, info := range infos {
 			chore.Yield()
-			if dirs[0] == "." && match != nil && !match(info.Name()) {
+			if dirs[0] == "." && options.Match != nil && !options.Match(info.Name()) {
 				continue
 			}
 			name := path.Join(dirs[0], info.Name())
+			if info.Mode().IsRegular() && slices.Contains(options.Omit, name) {
+				continue
+			}
 			if err := l.addEntry(name, info); err != nil {
 				return err
 			}
@@ -204,8 +209,7 @@ func (l *Listing) add(h *tar.Header) error {
 }
 
 func (l *Listing) addFile(h tar.Header, info fs.FileInfo) error {
-	stat := info.Sys().(*syscall.Stat_t)
-	inode := [2]uint64{uint64(stat.Dev), stat.Ino} //nolint:unconvert // Dev has another type on macOS.
+	stat, inode := info.Sys().(*syscall.Stat_t), inodeOf(info)
 	if first, again := l.named[inode]; again {
 		h.Typeflag, h.Linkname = tar.TypeLink, first
 		return l.add(&h)

@@ -29,6 +29,8 @@ type Attempt struct {
 	Generation Generation
 	// Lapsed reports whether its lease has run out at any time, so that its task may have gone on elsewhere unknown to this node.
 	Lapsed func() bool
+	// Omit names the files of its folder that a save leaves out.
+	Omit []string
 }
 
 func (a Attempt) checkLease() error {
@@ -132,7 +134,7 @@ func (s *Store) SaveCheckpoint(ctx context.Context, a Attempt, dir string, limit
 	if a.Generation == 0 {
 		return s.saveLegacy(ctx, a, dir, limit, sound)
 	}
-	err := s.whileBeating(ctx, a, func() error { return s.putFolder(ctx, a.object(kindArchive), dir, limit, sound) })
+	err := s.whileBeating(ctx, a, func() error { return s.putFolder(ctx, a.object(kindArchive), dir, limit, sound, a.Omit...) })
 	if err != nil {
 		return err
 	}
@@ -162,13 +164,13 @@ func (s *Store) prune(ctx context.Context, a Attempt) error {
 	return nil
 }
 
-func (s *Store) putFolder(ctx context.Context, name, dir string, limit grant.Bytes, lastCheck func() error) error {
+func (s *Store) putFolder(ctx context.Context, name, dir string, limit grant.Bytes, lastCheck func() error, omit ...string) error {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	listed, err := archive.List(archive.Folder{Root: root}, archive.Options{Limit: limit, Sparse: true})
+	listed, err := archive.List(archive.Folder{Root: root}, archive.Options{Limit: limit, Sparse: true, Omit: omit})
 	if err != nil {
 		return err
 	}

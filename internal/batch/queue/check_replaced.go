@@ -96,14 +96,18 @@ func (s supplied) checkFolder(f container.File) error {
 
 // markSecretFiles takes a spec that had so many files before its secrets were added.
 func markSecretFiles(spec *container.Spec, plain int) *container.Spec {
-	if plain == 0 || plain == len(spec.Files) {
+	if marked := withSecretFilesLabel(spec, plain); marked != spec && apipb.CheckSpec(marked) == nil { // A broker takes none that has no room for the label.
+		return marked
+	}
+	return spec
+}
+
+func withSecretFilesLabel(spec *container.Spec, plain int) *container.Spec {
+	if plain == len(spec.Files) {
 		return spec
 	}
 	marked := *spec
 	marked.Labels = withEnv(spec.Labels, map[string]string{container.SecretFilesLabel: strconv.Itoa(len(spec.Files) - plain)})
-	if apipb.CheckSpec(&marked) != nil { // It has no room for a label, and a broker would never take it.
-		return spec
-	}
 	return &marked
 }
 

@@ -1,8 +1,10 @@
 package queue
 
 import (
+	"strconv"
 	"testing"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -16,6 +18,30 @@ func TestANodeIsToldWhichOfATasksFilesAreSecrets(t *testing.T) {
 	w.settle()
 	if sent := w.lastSpec; sent.Labels[container.SecretFilesLabel] != "1" || len(sent.Files) != 2 || sent.Files[1].Path != "app/conf" {
 		t.Errorf("it was sent %+v", sent)
+	}
+}
+
+func TestANodeIsToldOfASecretThatIsATasksOnlyFile(t *testing.T) {
+	w, spec := newWorld(t, 1), *queuetest.JobSpec()(0)
+	must(w.SetSecret(&pb.SecretRow{Secret: &pb.Secret{Team: DefaultTeam, Name: "token"}, Value: []byte("x")}))
+	spec.Secrets = []container.SecretRef{{Name: "token", File: "app/conf"}}
+	w.submit(&spec)
+	w.settle()
+	if sent := w.lastSpec; sent.Labels[container.SecretFilesLabel] != "1" || len(sent.Files) != 1 {
+		t.Errorf("it was sent %+v", sent)
+	}
+}
+
+func TestATaskWithACheckpointMustLeaveALabelForItsSecretsFiles(t *testing.T) {
+	spec := *queuetest.JobSpec()(0)
+	spec.Secrets, spec.Labels = []container.SecretRef{{Name: "token", File: "token"}}, map[string]string{}
+	for i := range 64 {
+		spec.Labels["label"+strconv.Itoa(i)] = "x"
+	}
+	for _, spec.Checkpoint = range []string{"", "state"} {
+		if err := apipb.CheckSpec(withLongestKey(&spec)); (err != nil) != (spec.Checkpoint != "") {
+			t.Errorf("with the checkpoint %q: %v", spec.Checkpoint, err)
+		}
 	}
 }
 

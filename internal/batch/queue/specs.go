@@ -108,11 +108,12 @@ func CheckpointKey(queue string, id TaskID) string { return fmt.Sprintf("%s-%d",
 
 // withLongestKey returns a spec that is as large as specToRun can make it with secrets and a checkpoint's key.
 func withLongestKey(spec *container.Spec) *container.Spec {
+	plain := len(spec.Files)
 	spec = withLongestSecrets(spec)
 	if !resumes(spec) {
 		return spec
 	}
-	own, longest := *spec, CheckpointKey("anyqueue", math.MaxUint64)
+	own, longest := *withSecretFilesLabel(spec, plain), CheckpointKey("anyqueue", math.MaxUint64)
 	own.CheckpointKey += longest[min(len(own.CheckpointKey), len(longest)):]
 	return &own
 }

@@ -68,6 +68,29 @@ func (r *remains) find(inScratch string) (string, error) {
 	return r.locate(path)
 }
 
+// InCheckpoint takes files as a container that has ended knew them, and returns the names that some of them have in its checkpoint folder.
+// It passes over one to which no way is left, since the checkpoint must be saved all the same.
+func (f Files) InCheckpoint(paths []string) (names []string) {
+	if len(paths) == 0 {
+		return nil
+	}
+	left, err := openRemains(f.Scratch, f.Checkpoint, f.Mounts...)
+	if err != nil {
+		return nil
+	}
+	for _, path := range paths {
+		folder, err := securejoin.SecureJoinVFS("/", filepath.Dir(path), left)
+		if err != nil {
+			continue
+		}
+		found, _ := left.locate(filepath.Join(folder, filepath.Base(path))) // It fails for none that is in the checkpoint.
+		if name, in := strings.CutPrefix(found, filepath.Join(f.Scratch, scratch.CheckpointDir)+"/"); in {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // AsSeen returns the path by which a command knows a file in its scratch space, given the one by which it knows its checkpoint.
 func AsSeen(inScratch, checkpoint string) string {
 	place, rest, _ := strings.Cut(inScratch, "/")

@@ -24,7 +24,17 @@ import (
 	"sublet.example/sublet/internal/base/archive"
 )
 
-// dropRestored leaves out the spec's files in a checkpoint folder that was restored, by whatever name they reach it.
+// SecretFiles returns where the command sees the spec's files that are secrets.
+func (p *Plan) SecretFiles() (paths []string) {
+	for _, f := range p.Files {
+		if f.Secret {
+			paths = append(paths, filepath.Join(p.filesDir(), f.Path))
+		}
+	}
+	return paths
+}
+
+// dropRestored leaves out the spec's files in a checkpoint folder that was restored, by whatever name they reach it. Secrets stay, since no save has them.
 func (p *Plan) dropRestored() error {
 	if !p.Restored {
 		return nil
@@ -35,6 +45,9 @@ func (p *Plan) dropRestored() error {
 	}
 	p.restoredAt = folder
 	p.Files = slices.DeleteFunc(p.Files, func(f container.File) bool {
+		if f.Secret {
+			return false
+		}
 		// Each folder above it counts, since a link that a task has saved may lead out again.
 		for path := p.folderOf(f); path != "/"; path = filepath.Dir(path) {
 			if place, err := securejoin.SecureJoin("/", path); err == nil && beneath(place, []string{folder}) { // writeFiles reports a bad path.

@@ -95,6 +95,7 @@ func (d *Driver) saveCheckpoint(t *task, end container.End, announced func()) er
 	}
 	ran := end.Usage.Started != 0 && !t.Launching() // Or else it may hold a part of the spec's files.
 	c := d.checkpoint(t, end)
+	c.Attempt.Omit = d.files(t).InCheckpoint(t.record.SecretFiles)
 	return c.Save(output.Saving{Limit: d.cfg.Scratch, Leaving: d.closing.Load, Judge: func() (bool, func() error) {
 		defer announced()                      // A save has beats of its own, and none may follow it.
 		stillSound := d.disk.WhileWritesHold() // A file may be dropped from the cache while the save is on its way to it.

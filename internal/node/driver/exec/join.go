@@ -9,7 +9,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/tick"
-	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/rundir"
 	"sublet.example/sublet/internal/node/sandbox"
@@ -78,7 +77,7 @@ func (d *Driver) Exec(id container.ID, command host.ExecCommand) (*host.ExecProc
 // execCode is what an exec that has just exited may report. Its own code may only be what it made of a child that was killed or warned with the container.
 func (t *task) execCode(own int32, warnedBefore bool) int32 {
 	switch e := t.folderEvidence(); {
-	case e.killed != nil || t.Doomed().Err() != nil || t.Group.CountOOM().Outcome() != cgroup.NoOOM:
+	case e.killed != nil || t.Doomed().Err() != nil || t.mayHaveLostAProcess():
 		if own != terminatedCode {
 			return killedCode
 		}

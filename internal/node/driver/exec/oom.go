@@ -45,10 +45,13 @@ func (d *Driver) killAsOne(ctx context.Context) {
 	}
 }
 
+// mayHaveLostAProcess is about the kernel's killer. The task's cgroup must still be there.
+func (t *task) mayHaveLostAProcess() bool { return t.Group.CountOOM().Outcome() != cgroup.NoOOM }
+
 // writtenBySurvivors reports whether a folder may have changed after the kernel killed one of the task's processes. The others take
 // that for the end of their input, and go on until they are killed too. The task's cgroup must still be there.
 func (t *task) writtenBySurvivors(dir string) bool {
-	if t.Group.CountOOM().Outcome() == cgroup.NoOOM {
+	if !t.mayHaveLostAProcess() {
 		return false
 	}
 	return nil != filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {

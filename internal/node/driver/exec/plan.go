@@ -114,6 +114,6 @@ func (d *Driver) planFiles(t *task, spec *container.Spec, p *sandbox.Plan) (err 
 	if t.record.Outputs = outputs; spec.Checkpoint == "" {
 		return nil
 	}
-	t.record.CheckpointKey = cmp.Or(spec.CheckpointKey, string(t.ID))
+	t.record.CheckpointKey, t.record.SecretFiles = cmp.Or(spec.CheckpointKey, string(t.ID)), p.SecretFiles()
 	return d.restoreCheckpoint(t, p, spec.CheckpointAfter)
 }

@@ -95,6 +95,7 @@ type record struct {
 	CheckpointKey string           `json:",omitempty"`
 	Checkpoint    string           `json:",omitempty"` // The folder as the container sees it, once that has been restored.
 	Generation    store.Generation `json:",omitempty"` // What that restore gave. Zero under 0.3.0.
+	SecretFiles   []string         `json:",omitempty"` // Where it sees those, if it has a checkpoint to keep them out of.
 	Pool          string           `json:",omitempty"` // Its node's at its start.
 	StreamLimit   grant.Bytes      `json:",omitempty"` // Zero means the bound on scratch space.
 	PIDsRefused   int64            `json:",omitempty"` // By batch's cap, before it began.

@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | A task connected, sent 100 bytes, saw them acknowledged and aborted. 130 of 200 arrived | Go's dialer closes a socket that is reset before it has seen the connection made, with what that had received. On `tun`, so did the gateway's own dial to a task's port | That socket is kept, and read to its end |
 | A task read a reply of 1 MB slowly, and wrote a byte after each read, to a server that had closed. It got half | A second after a write failed, the gateway reset the task, lest one that never reads write for ever | What it writes is thrown away. It is reset only once it has written 64 KiB, and taken none of the reply meanwhile or in the next second |
-| `ss -K` aborted the node's connection while an exit waited for its bytes, and the task succeeded. The test of data found this | Any end of that connection passed for its destination's refusal | `ECONNABORTED` with bytes owed counts as a gateway's death does. It is not seen once both ways have ended, when nothing reads or writes |
+| `ss -K` aborted the node's connection while an exit waited for its bytes, and the task succeeded. The test of data found this | Any end of that connection passed for its destination's refusal | `ECONNABORTED` with bytes owed counts as a gateway's death does. [That missed some](an-abort-went-unseen-and-blamed-the-gateway.md) |
 
 Throwing its writes away without a bound was passed over: a sender that never reads would never learn that nothing arrives.
 

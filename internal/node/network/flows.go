@@ -5,6 +5,7 @@ package network
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +39,7 @@ type flow struct {
 	outer   *net.TCPConn
 	over    chan struct{} // Closed once all has arrived, or the connection is reset.
 	buffers *buffers      // It is set before any byte passes, and has a lock of its own.
+	reading atomic.Bool   // See [flow.receive].
 
 	greeted, synced bool   // The stack has sent its SYN, and then an acknowledgement.
 	ack             uint32 // The last of those.
@@ -51,6 +53,7 @@ type flow struct {
 	taken, arrived uint64 // Bytes.
 	whole          bool   // The container will send no more than taken.
 	broken         bool   // No end followed those.
+	aborted        bool   // By something on the node.
 	owing, closed  bool
 	given          uint32 // While unheard, the stack's highest sequence number.
 	unheard, ended bool   // See [flow.beginUnheard] and [flow.endUnheard].
@@ -178,11 +181,11 @@ func (s *flows) settleLocked(f *flow) {
 	reset := false
 	if !f.closed && f.arrived < f.taken {
 		if info, err := egress.Info(f.outer); err == nil {
-			reset = info.State == unix.BPF_TCP_CLOSE
 			if arrived := info.Bytes_acked - f.opening; arrived > f.arrived {
 				s.tally += f.id.tally(arrived) - f.id.tally(f.arrived)
 				f.arrived, f.still, s.moved = arrived, 0, true
 			}
+			reset = f.arrived < f.taken && info.State == unix.BPF_TCP_CLOSE && (!f.whole || f.explainLossLocked())
 		}
 	}
 	switch owing := f.arrived < f.taken && !reset; {

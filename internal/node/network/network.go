@@ -319,7 +319,7 @@ func (n *Private) reconnect(path string, waiter *proc.Process) *gatewayProcess {
 	}
 	defer to.Close()
 	to.set(cutOffAt, 1)
-	drop := func() { to.set(droppedAt, 1) }
+	drop := func() { to.set(droppedAt, droppedInDeath) }
 	if inside(detach) != nil { // From here on, all goes by the tun device.
 		return nil
 	}

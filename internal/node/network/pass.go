@@ -4,15 +4,11 @@ package network
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"sublet.example/sublet/internal/base/egress"
 	"sublet.example/sublet/mono"
 )
 
@@ -73,7 +69,7 @@ func (p passage) up(open, downloading context.Context) {
 	outer := p.flow.outer
 	sent, err := p.inner.upload(p.flow, pacer.Pace(open, outer))
 	if err != nil {
-		p.noteAbort(err)
+		p.flow.noteError(err)
 		p.flow.all.breakOff(p.flow, sent)
 		<-p.flow.over
 		p.awaitReader(downloading)
@@ -86,23 +82,6 @@ func (p passage) up(open, downloading context.Context) {
 	p.inner.keepAsking()
 	lookUntil(downloading, func(time.Duration) bool { return p.inner.gone() })
 	_ = outer.Close()
-}
-
-// noteAbort takes the error of a copy. Bytes that are lost because the node itself aborted the connection were not refused by their destination.
-func (p passage) noteAbort(err error) {
-	if !errors.Is(err, unix.ECONNABORTED) {
-		return
-	}
-	f := p.flow
-	f.all.mu.Lock()
-	defer f.all.mu.Unlock()
-	arrived := f.arrived
-	if info, err := egress.Info(f.outer); err == nil {
-		arrived = info.Bytes_acked - f.opening
-	}
-	if arrived < f.taken {
-		f.all.report.set(droppedAt, 1)
-	}
 }
 
 // awaitReader follows an upload that has failed. It resets the container once that has the rest of its reply, or only goes on writing:
@@ -129,14 +108,16 @@ func (p passage) awaitReader(downloading context.Context) {
 
 // down returns once the container has all that it was sent, or can take no more.
 func (p passage) down(open context.Context) {
-	err := p.inner.download(p.flow)
-	p.noteAbort(err)
+	err := p.flow.receive(func() error { return p.inner.download(p.flow) })
 	lookUntil(open, func(time.Duration) bool { return p.inner.gone() || p.inner.delivered(err == nil) })
 	switch {
 	case err == nil:
 	case p.inner.gone():
 		p.flow.noteReset()
-		_, _ = io.CopyN(io.Discard, p.flow.outer, mostDiscarded)
+		_ = p.flow.receive(func() error {
+			_, err := io.CopyN(io.Discard, p.flow.outer, mostDiscarded)
+			return err
+		})
 	default:
 		p.reset()
 	}

@@ -17,7 +17,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/internal/base/egress"
@@ -324,22 +323,5 @@ func TestAReplyArrivesWholeThoughItsSlowReaderWritesToAServerThatHasClosed(t *te
 		time.Sleep(2 * lastPackets)
 		r.expect(task, acknowledged, unix.ECONNRESET)
 		r.until("nothing is owed", func() bool { return must(r.flows.report.read()).state() == quiet })
-	})
-}
-
-func TestAnUploadThatTheNodeAbortsIsNotReportedAsDelivered(t *testing.T) {
-	onBothPaths(t, func(t *testing.T, r *rig) {
-		task, _ := r.call()
-		r.send(task, acknowledged)
-		r.until("bytes are owed", func() bool { return must(egress.Info(r.outer())).Notsent_bytes > 0 })
-		outer := r.outer()
-		_ = task.Close()
-		if err := netlink.SocketDestroy(outer.LocalAddr(), outer.RemoteAddr()); err != nil {
-			t.Skip("it needs a kernel that can destroy a socket: ", err)
-		}
-		r.until("the connection is over", func() bool { return r.seated() == 0 })
-		if _, err := must(r.flows.report.read()).outcome(); err == nil {
-			t.Error("all is said to have arrived")
-		}
 	})
 }

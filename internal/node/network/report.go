@@ -29,11 +29,13 @@ const (
 	reportSize
 )
 
-// droppedForRoom, at droppedAt, says that a live gateway dropped it. An agent of 0.4.0 takes it for any other value.
-const droppedForRoom = 2
-
-// droppedUnheard is likewise for what was sent to a destination whose reset the container never came to.
-const droppedUnheard = 3
+// The values at droppedAt. A live gateway sets all but the first, for which an agent of 0.4.0 takes any.
+const (
+	droppedInDeath = 1 + iota
+	droppedForRoom
+	droppedUnheard // It was sent to a destination whose reset the container never came to.
+	droppedInAbort // Something on the node aborted the connection.
+)
 
 // state is how a container's TCP connections stand.
 type state byte
@@ -125,6 +127,7 @@ var (
 	errGatewayHung = errors.New("the node's network gateway hung before all that it sent had arrived")
 	errShed        = fmt.Errorf("the node's network gateway reset its connections: over %d of them had stalled, when the gateway's %d MiB for buffers were full", fewStalled, fullAt>>20)
 	errUnheard     = errors.New("it wrote to a connection that its destination had reset, and closed it with replies unread, so it never saw that reset")
+	errAborted     = errors.New("something on the node aborted one of its connections before all that it sent had arrived")
 	errUndelivered = errors.New("it had exited, but the end of what it sent over the network could not be delivered")
 )
 
@@ -135,6 +138,8 @@ func (r reading) outcome() (known bool, _ error) {
 		return true, errShed
 	case r.bytes[droppedAt] == droppedUnheard:
 		return true, errUnheard
+	case r.bytes[droppedAt] == droppedInAbort:
+		return true, errAborted
 	case r.bytes[droppedAt] != 0:
 		return true, errGatewayDied
 	case s == quiet, s == finished:

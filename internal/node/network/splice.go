@@ -74,11 +74,15 @@ func (c *chunk) fill(fd int, inBulk, small bool) error {
 	if inBulk && !small {
 		select {
 		case p := <-pipes:
-			if n, _ := unix.Splice(fd, nil, p.write, nil, pipeSize, unix.SPLICE_F_NONBLOCK); n > 0 {
+			n, err := unix.Splice(fd, nil, p.write, nil, pipeSize, unix.SPLICE_F_NONBLOCK)
+			if n > 0 {
 				*c = chunk{left: int(n), pipe: p}
 				return nil
 			}
 			pipes <- p // A splice also stops at urgent data, which only a read passes.
+			if errors.Is(err, unix.ECONNABORTED) {
+				return err
+			}
 		default:
 		}
 	}

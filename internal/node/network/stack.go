@@ -100,7 +100,7 @@ func (c stackConn) upload(f *flow, to *egress.Writer) (int64, error) {
 }
 
 func (c stackConn) download(f *flow) error {
-	passed, err := f.buffers.copy(c.conn, f.outer)
+	passed, err := f.buffers.copy(handingOver{f, c.conn}, f.outer)
 	if err != nil {
 		return err
 	}

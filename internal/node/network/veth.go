@@ -159,7 +159,7 @@ func (c vethConn) upload(f *flow, to *egress.Writer) (int64, error) {
 func (c vethConn) download(f *flow) error {
 	_, err := splice(c.conn, f.outer, f.buffers, func(bytes int, write egress.WriteFunc) (int, error) {
 		f.settle() // A request that has its answer is on record as delivered.
-		return write(bytes)
+		return f.handOver(func() (int, error) { return write(bytes) })
 	})
 	if err == nil {
 		_ = c.conn.CloseWrite() // If it was reset, the upload says so.

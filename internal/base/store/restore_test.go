@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"sublet.example/sublet/internal/base/archive"
+	"sublet.example/sublet/internal/base/knownbug"
 )
 
 // saveTwoFiles returns the name and the content of the archive.
@@ -46,6 +47,19 @@ func TestADamagedCheckpointIsNeverRestored(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Releases up to 0.4.0 wrote the same archive with no seal.
+func TestAChangedByteInAnUnsealedCheckpointIsNoticed(t *testing.T) {
+	m := new(memory)
+	name, sealed := saveTwoFiles(t, m)
+	m.objects.Store(name, bytes.Replace(sealed[:len(sealed)-archive.SealSize], []byte("first\x00"), []byte("fifst\x00"), 1))
+	var broken error
+	if second, err := tryToBegin(t, New(m), "second", "", new(atomic.Bool)); !errors.Is(err, ErrDamaged) {
+		check(t, err)
+		broken = fmt.Errorf("the next attempt began at %q", second.found)
+	}
+	knownbug.Shows(t, "old-checkpoint-has-no-checksum", `began at "fifst"`, broken)
 }
 
 func TestOneWrongReadDoesNotCondemnACheckpoint(t *testing.T) {

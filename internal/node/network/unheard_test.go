@@ -7,6 +7,11 @@ import (
 	"io"
 	"net"
 	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/internal/base/egress"
+	"sublet.example/sublet/internal/base/knownbug"
 )
 
 // writeToTheDead returns a task's connection, with a reply unread, on which the gateway has discarded a row.
@@ -59,4 +64,28 @@ func TestTheExitOfAWriterThatTookItsWholeReplyStands(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// On the node's own network, this write fails.
+func TestAWriteAfterItsServersResetFailsOrFailsItsTask(t *testing.T) {
+	t.Parallel()
+	for name, taken := range map[string]int{"the reply stays unread": 0, "the reply is then read": acknowledged} {
+		t.Run(name, func(t *testing.T) {
+			onBothPaths(t, func(t *testing.T, r *rig) {
+				task, server := r.call()
+				outer := r.outer()
+				r.send(server, acknowledged)
+				abort(server)
+				r.until("the reset has reached the node", func() bool { return must(egress.Info(outer)).State == unix.BPF_TCP_CLOSE })
+				_, refused := task.Write([]byte("row"))
+				must(io.ReadFull(task, make([]byte, taken)))
+				_ = task.Close()
+				var broken error
+				if refused == nil && r.awaitOutcome() == nil {
+					broken = errors.New("the write succeeded, and so would the task")
+				}
+				knownbug.Shows(t, "write-after-a-reset-succeeds", "the write succeeded", broken)
+			})
+		})
+	}
 }

@@ -12,4 +12,19 @@
 
 **Tests.** `TestABareCommandsTwoTemporaryFoldersAreApart`. `TestAnOutputIsFoundThroughLinksAsTheCommandFindsIt` counted on the bug, and now makes the file that its link names.
 
-**Left.** An agent that is taken back to 0.4.0 while containers run looks in `/tmp` for their outputs in `/var/tmp`, and through a link may keep the wrong file. A new version of the record would stop that agent, but also a keeper of 0.4.0 during an upgrade. So a node must be drained before it goes back.
+## An agent that was taken back kept the wrong file
+
+A reading of the fix found this, and the programs of 0.4.0 showed it. A running task had `result` as a link to `/var/tmp/rows`. The agent went back to 0.4.0, kept `/tmp/rows` in its place, and reported a success. An output that was named in `/var/tmp` failed its task.
+
+**Cause.** That agent takes the folder `tmp` of scratch space for both, if there is one.
+
+**Fix.** There is none now. The two are `bare/tmp` and `bare/var/tmp`, and `upper` is a link to `bare`. So 0.4.0 reads them as an image's top layer, in which each path is its own.
+
+| Not taken | Why |
+| --- | --- |
+| A new version of the record | It would stop that agent, but also a keeper of 0.4.0 during an upgrade |
+| List `/var/tmp` among the record's mounts | The wrong file would not be kept, but a sound task would fail |
+
+**Cost.** Two more folders and a link for each bare command. After such a task, an agent of 0.4.0 that has containerd asks it to release an image that it never had.
+
+**Test.** `TestAnAgentThatIsTakenBackToTheLastReleaseFindsOutputsInVarTmp`, which `.ci/upgrade` runs.

@@ -37,11 +37,11 @@ func openRemains(dir, checkpoint string, outside ...string) (*remains, error) {
 		r.layers, layer = append(r.layers, layer+"/"), filepath.Join(dir, strconv.Itoa(i)) // The launcher leaves a numbered link to each layer.
 	}
 	var mounts []mounted
+	if bare := filepath.Join(dir, scratch.BareDir); exists(bare) {
+		r.layers, mounts = nil, []mounted{{"/tmp", bare + "/tmp"}, {"/var/tmp", bare + "/var/tmp"}}
+	}
 	if tmp := filepath.Join(dir, scratch.TmpDir); exists(tmp) {
 		mounts = []mounted{{"/tmp", tmp}, {"/var/tmp", tmp}}
-		if apart := filepath.Join(dir, scratch.VarTmpDir); exists(apart) { // A container that 0.4.0 started has one folder for both.
-			mounts[1].from = apart
-		}
 	}
 	if checkpoint != "" {
 		mounts = append(mounts, mounted{checkpoint, filepath.Join(dir, scratch.CheckpointDir)})
@@ -94,7 +94,7 @@ func (f Files) InCheckpoint(paths []string) (names []string) {
 // AsSeen returns the path by which a command knows a file in its scratch space, given the one by which it knows its checkpoint.
 func AsSeen(inScratch, checkpoint string) string {
 	place, rest, _ := strings.Cut(inScratch, "/")
-	return map[string]string{scratch.TmpDir: "/tmp", scratch.VarTmpDir: "/var/tmp", scratch.CheckpointDir: checkpoint}[place] + "/" + rest
+	return map[string]string{scratch.TmpDir: "/tmp", scratch.CheckpointDir: checkpoint}[place] + "/" + rest
 }
 
 // locate takes a path with no link before its last part.

@@ -109,11 +109,15 @@ func (p *Plan) openTmp() ([]graft, error) {
 	if len(p.Layers) > 0 {
 		return nil, nil
 	}
-	tmp, varTmp := filepath.Join(p.Scratch, scratch.TmpDir), filepath.Join(p.Scratch, scratch.VarTmpDir)
+	bare := filepath.Join(p.Scratch, scratch.BareDir)
+	tmp, varTmp, err := bare+"/tmp", bare+"/var/tmp", os.Mkdir(bare, 0o755)
 	if p.Version <= oneTmpUntil {
+		tmp = filepath.Join(p.Scratch, scratch.TmpDir)
 		varTmp = tmp
+	} else {
+		err = cmp.Or(err, os.Mkdir(filepath.Dir(varTmp), 0o755), os.Mkdir(varTmp, tmpMode), os.Symlink(scratch.BareDir, filepath.Join(p.Scratch, scratch.UpperDir)))
 	}
-	if err := cmp.Or(os.Mkdir(tmp, tmpMode), os.MkdirAll(varTmp, tmpMode)); err != nil {
+	if err := cmp.Or(err, os.Mkdir(tmp, tmpMode)); err != nil {
 		return nil, err
 	}
 	return openGrafts(map[string]string{"/tmp": tmp, "/var/tmp": varTmp}, 0)

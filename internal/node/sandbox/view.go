@@ -189,9 +189,9 @@ func (p *Plan) showNode(root string) error {
 }
 
 // The overlays' own layers, in scratch space. They are in a tmpfs, as no layer may lie within another. It covers the folder
-// of /tmp, which has been opened by then: a folder of its own would be one more to make and remove on the disk.
+// above /tmp, which has been opened by then: a folder of its own would be one more to make and remove on the disk.
 const (
-	layersDir  = scratch.TmpDir
+	layersDir  = scratch.BareDir
 	emptyLayer = layersDir + "/empty"
 	etcLayer   = layersDir + "/etc"
 )

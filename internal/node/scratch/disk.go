@@ -35,14 +35,20 @@ const Dir = "scratch"
 // What a container's scratch space holds.
 const (
 	RootDir       = "root"       // Where its root is put together. Empty as the node sees it.
-	TmpDir        = "tmp"        // Its /tmp.
-	VarTmpDir     = "var-tmp"    // Its /var/tmp.
-	UpperDir      = "upper"      // What it changes in its image.
+	BareDir       = "bare"       // A bare command's /tmp and /var/tmp, at those paths.
+	TmpDir        = "tmp"        // Both of those, if an agent of 0.4.0 started it.
+	UpperDir      = "upper"      // What it changes in its image. Or a link to BareDir, by which such an agent finds the outputs.
 	WorkDir       = "work"       // The overlay's own.
 	CheckpointDir = "checkpoint" // What its next attempt starts with.
 	MessageFile   = "message"    // What it sees at [container.MessagePath].
 	ExitedFile    = "exited"     // Made by its waiter at the exit, out of the command's sight. An earlier snapshot lacks it.
 )
+
+// HasImage takes a container's scratch space.
+func HasImage(dir string) bool {
+	info, err := os.Lstat(filepath.Join(dir, UpperDir))
+	return err == nil && info.IsDir()
+}
 
 // KernelFolders are mounted afresh for each container, so nothing in them is in scratch space.
 var KernelFolders = []string{"/dev", "/proc", "/sys"}

@@ -180,7 +180,7 @@ func (d *Driver) removeScratch(id container.ID) {
 	}()
 	dir, began := d.cfg.scratch(id), time.Now()
 	leave := func() bool { return d.closing.Load() && time.Since(began) > closeWithin } // The next agent goes on with it.
-	if _, err := os.Lstat(filepath.Join(dir, scratch.UpperDir)); err == nil && d.cfg.Access.Images != nil {
+	if scratch.HasImage(dir) && d.cfg.Access.Images != nil {
 		if err := d.cfg.Access.Images.Release(context.Background(), id); err != nil {
 			// An empty folder stays, so that the next agent tries again.
 			d.complain(errors.Join(err, scratch.Remove(dir, leave), os.MkdirAll(filepath.Join(dir, scratch.UpperDir), 0o700)))

@@ -3,8 +3,6 @@
 package exec
 
 import (
-	"os"
-	"path/filepath"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +17,7 @@ import (
 func unnamedSize(t *task, dir string) (size grant.Bytes) {
 	type file struct{ mount, number uint64 }
 	own := []string{"tmp", "var/tmp"}
-	if _, err := os.Lstat(filepath.Join(dir, scratch.UpperDir)); err == nil {
+	if scratch.HasImage(dir) {
 		own = append(own, ".") // An image's root is writable.
 	}
 	if t.record.Checkpoint != "" {

@@ -58,3 +58,6 @@ One that listens on TCP, as for its metrics, and shows no work for 30 s still pa
 | A worker with that thread, which joins a timer | `futex`, `poll`, `futex` |
 
 The first two differ only in code that has yet to run. So no rule fails the worker and lets the idle server of `server & client` pass.
+
+This is the known issue `quiet-worker-passes-for-a-server`. Asking whether anyone has called the port does not help: the command may have asked the worker's health, and a `client` may have had no need of its server.
+`TestAQuietWorkerFailsItsTaskThoughItListensOnAPort` is expected to fail. The same worker with no port fails its task there.

@@ -18,6 +18,12 @@
 
 Taking the error can't make a cut reply look whole: `checkEnd` already allows for a write that takes it.
 
-**Cost.** Two atomic stores for each piece of a download. An agent of 0.4.0 still names the gateway's death.
+**Cost.** Two atomic stores for each piece of a download. An agent of 0.4.0 still names the gateway's death. `TestTheSpeedOfEachPath`, in turns:
+
+| | Before | After |
+| --- | --- | --- |
+| `private`, download on a link of 10, in Gbit/s | 9.57, 9.56, 9.52 | 9.38, 9.57, 9.57 |
+| `tun`, the same | 3.33, 3.29, 2.96 | 3.04, 3.11, 2.92 |
+| `private`, a round trip over the node's own | 1.84, 1.94, 2.06 | 1.77, 1.98, 1.87 |
 
 **Tests.** Those of `abort_test.go`.

@@ -19,3 +19,9 @@ A lead of the review is fixed too: a save took any error of `Stat` for "an earli
 **Cost.** A CRC of each save and restore. A changed byte in a file of a save by 0.4.0 or earlier can't be found, and a node of 0.4.0 checks nothing. The code of 0.4.0 was run on a new save, and opens it.
 
 **Tests.** `TestADamagedCheckpointIsNeverRestored`, `TestOneWrongReadDoesNotCondemnACheckpoint`, `TestTheCheckpointsOfLaterReleasesOpen`, `TestAFolderThatCantBeReadIsNotTakenForSaved`.
+
+## A changed byte in an older save
+
+This is the known issue `old-checkpoint-has-no-checksum`. A tar file has sums of its headers only. So a save whose `first` has become `fifst` is, byte for byte, the save of a task that wrote `fifst`, and a folder that is a store
+keeps nothing else to compare it with. A reader that refuses the one refuses the other, and so every task that was under way at an upgrade. The task's next save has a checksum.
+`TestAChangedByteInAnUnsealedCheckpointIsNoticed` is expected to fail.

@@ -18,3 +18,15 @@ it keeps that as `sublet-unsaved-*`.
 
 - A folder got the mode of the archive's top, which was 1777 for a glob in a task's `/tmp`. It has the mode of any new folder again. Test: `TestASavedFolderHasTheModeOfAnyNewOne`.
 - Of two fetches at once, one lost a rename, took that for a missing output, and set the other's result aside. Fetches into one folder now take turns, by a lock on a file. That needs a file system whose locks reach both. Test: `TestOneHasItsTurnInAFolderAtATime`.
+
+## A kill among the renames
+
+This is the known issue `killed-save-leaves-a-part`. The command dies with no exit 0, and loses no file, but whoever reads the folder regardless sees a part of a result.
+A test stops a save at each system call. A folder that is new, or that `job fetch` replaces whole, is never seen in part. Files that go among others are, because no call changes two entries of a folder at once. I tried both ways round that in a shell:
+
+| Try | What happened |
+| --- | --- |
+| Build the merged folder aside, and swap the two with `RENAME_EXCHANGE` | A shell that was in the folder stayed in the old one, and read the old files. `run` saves into the present folder, so that would be a wrong answer after a success. Files that other runs add meanwhile would go too |
+| Turn each name into a link through one more, switch that one, and then move each file over its link | `cat` sees one result at every step. After a kill in the last stage, `find -type f` and `tar` still get only some files |
+
+**Tests.** `TestAKillLeavesNoPartOfAFolderThatIsNewOrFetched`, and `TestAKillLeavesNoPartOfAnOutputAmongOtherFiles`, which is expected to fail.

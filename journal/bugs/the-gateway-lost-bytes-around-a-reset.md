@@ -27,3 +27,12 @@ The first try missed the close on `tun`, where a reset endpoint is writable, whi
 **Cost.** A reader that writes to a closed server, and whose window stays shut for 5 s, is reset before the end of its reply.
 
 **Tests.** Those of `unheard_test.go`. The slow reader's test knew a failed write by a quiet report; it now goes by the flow's removal, and expects the quiet report at the end.
+
+## The first writes to a dead server still succeed
+
+This is the known issue `write-after-a-reset-succeeds`. Only a reset makes a task's write fail, and that also ends its reply, part of which the gateway still holds. The node's own kernel holds all of that reply, and so can do both.
+
+So only the exit can be failed. I tried that for every upload that fails with bytes in hand. It caught three of the four stories, and failed `TestTheExitOfAWriterThatTookItsWholeReplyStands` on both paths.
+A last row and a TLS client's goodbye, whose error nobody heeds, are the same on the wire. Such a client would end as `node_fault` at every attempt, [as others once did](gateway-fixes-ran-tasks-again.md).
+
+`TestAWriteAfterItsServersResetFailsOrFailsItsTask` is expected to fail.

@@ -25,6 +25,6 @@ A reading of the fix found this, and the programs of 0.4.0 showed it. A running 
 | A new version of the record | It would stop that agent, but also a keeper of 0.4.0 during an upgrade |
 | List `/var/tmp` among the record's mounts | The wrong file would not be kept, but a sound task would fail |
 
-**Cost.** Two more folders and a link for each bare command. After such a task, an agent of 0.4.0 that has containerd asks it to release an image that it never had.
+**Cost.** Two more folders and a link for each bare command. `BenchmarkStart/host` took 21.2, 25.3 and 19.0 ms, against 27.9, 19.4 and 25.7 before, so that is within its noise. After such a task, an agent of 0.4.0 that has containerd asks it to release an image that it never had.
 
 **Test.** `TestAnAgentThatIsTakenBackToTheLastReleaseFindsOutputsInVarTmp`, which `.ci/upgrade` runs.

@@ -24,6 +24,10 @@ func TestAnUploadThatTheNodeAbortsIsNotReportedAsDelivered(t *testing.T) {
 	t.Parallel()
 	for name, before := range map[string]func(r *rig, task, server *net.TCPConn){
 		"the task has closed": func(_ *rig, task, _ *net.TCPConn) { _ = task.Close() },
+		"the server has sent its end": func(r *rig, task, server *net.TCPConn) {
+			_ = server.CloseWrite()
+			r.expect(task, 0, nil)
+		},
 		"both have sent their ends": func(r *rig, task, server *net.TCPConn) {
 			_ = server.CloseWrite()
 			r.expect(task, 0, nil)

@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/internal/base/egress"
 	"sublet.example/sublet/mono"
 )
 
@@ -52,6 +55,7 @@ func (r *relay) pass(ctx context.Context, own *seat, outer *net.TCPConn, join fu
 	sending.Go(func() { p.up(open, downloading) })
 	p.down(open)
 	downloaded()
+	p.passLateReset()
 	sending.Wait()
 	return true
 }
@@ -120,6 +124,19 @@ func (p passage) down(open context.Context) {
 		})
 	default:
 		p.reset()
+	}
+}
+
+// passLateReset follows the download, and returns by the end of the upload. A destination that has died sends its end first, and its reset
+// only in answer to a write. The container must have that before its next write, which would succeed. The upload then fails, and sees to the rest.
+func (p passage) passLateReset() {
+	raw, _ := p.flow.outer.SyscallConn() // Only a nil connection fails.
+	closed := raw.Read(func(uintptr) bool {
+		info, err := egress.Info(p.flow.outer)
+		return err == nil && info.State == unix.BPF_TCP_CLOSE
+	})
+	if closed == nil && !p.seat.halfClosed.Load() && !p.inner.gone() {
+		p.inner.abort()
 	}
 }
 

@@ -89,3 +89,41 @@ func TestAWriteAfterItsServersResetFailsOrFailsItsTask(t *testing.T) {
 		})
 	}
 }
+
+func TestAResetThatFollowsAServersEndReachesTheTaskBeforeItsNextWrite(t *testing.T) {
+	t.Parallel()
+	for name, provoke := range map[string]func(task, server *net.TCPConn){
+		"a write draws it": func(task, server *net.TCPConn) { _, _ = server.Close(), must(task.Write([]byte("header"))) },
+		"it comes unasked": func(_, server *net.TCPConn) { abort(server) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBothPaths(t, func(t *testing.T, r *rig) {
+				task, server := r.call()
+				r.send(server, 5)
+				_ = server.CloseWrite()
+				r.until("the task has the end", func() bool { return must(egress.Info(task)).State == unix.BPF_TCP_CLOSE_WAIT })
+				provoke(task, server)
+				r.until("the task has the reset", func() bool { return must(egress.Info(task)).State == unix.BPF_TCP_CLOSE })
+				if _, err := task.Write([]byte("result")); !errors.Is(err, unix.EPIPE) {
+					t.Errorf("its write gave %v", err)
+				}
+				r.expect(task, 5, nil)
+				if err := r.awaitOutcome(); err != nil {
+					t.Errorf("it was told, but the report says: %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestAnUploadGoesOnAfterItsServersEnd(t *testing.T) {
+	onBothPaths(t, func(_ *testing.T, r *rig) {
+		task, server := r.call()
+		_ = server.CloseWrite()
+		r.expect(task, 0, nil)
+		r.send(task, acknowledged)
+		_ = task.Close()
+		r.expect(server, acknowledged, nil)
+		r.until("the seat is free", func() bool { return r.seated() == 0 })
+	})
+}

@@ -56,10 +56,14 @@ func (p ChunkPlace) Team() string {
 
 func (p ChunkPlace) object(name string) string { return string(p) + "/" + name }
 
-// ListChunks returns the places of all of a pool's chunks.
-func (s *Store) ListChunks(ctx context.Context, pool string) (places []ChunkPlace, _ error) {
+// ListChunks returns the places of all of a pool's chunks, if the store has that id.
+func (s *Store) ListChunks(ctx context.Context, storeID, pool string) (places []ChunkPlace, _ error) {
 	dir := path.Join(inputsDir, pool)
-	names, err := s.bucket.List(ctx, dir)
+	var names []string
+	err := s.inStore(ctx, storeID, func() (err error) {
+		names, err = s.bucket.List(ctx, dir)
+		return err
+	})
 	for _, name := range names {
 		if at := ChunkPlace(path.Join(dir, name)); at.Chunk().Valid() {
 			places = append(places, at)
@@ -92,7 +96,18 @@ func (s *Store) HasChunk(ctx context.Context, storeID string, at ChunkPlace) (bo
 const sizeStep = 256 << 10
 
 // ChunkSize returns a chunk's size, or zero if it has no copy.
-func (s *Store) ChunkSize(ctx context.Context, at ChunkPlace) (int, error) {
+func (s *Store) ChunkSize(ctx context.Context, storeID string, at ChunkPlace) (int, error) {
+	size, err := s.sizeOf(ctx, at)
+	if size == 0 && err == nil { // A mount that has failed lacks everything.
+		err = s.inStore(ctx, storeID, func() (err error) {
+			size, err = s.sizeOf(ctx, at)
+			return err
+		})
+	}
+	return size, err
+}
+
+func (s *Store) sizeOf(ctx context.Context, at ChunkPlace) (int, error) {
 	names, err := s.bucket.List(ctx, string(at))
 	if names = copies(names); err != nil || len(names) == 0 {
 		return 0, err
@@ -135,16 +150,29 @@ func (s *Store) MarkIdle(ctx context.Context, storeID string, at ChunkPlace) (si
 	return time.Now(), s.putBytes(ctx, at.object(fmt.Sprint(idleMark, time.Now().Unix())), nil)
 }
 
-// PutChunk adds a copy, if the store has that id. Only a folder must wait to hear of one, since its mount may have failed.
+// PutChunk adds a copy, if the store has that id.
 func (s *Store) PutChunk(ctx context.Context, storeID string, at ChunkPlace, content []byte) error {
 	name := at.object(rand.Text() + sizeMark + strconv.Itoa(len(content)))
+	return s.inStore(ctx, storeID, func() error { return s.putBytes(ctx, name, content) })
+}
+
+// CheckMounted fails if the store is a folder that lacks that id.
+func (s *Store) CheckMounted(ctx context.Context, storeID string) error {
+	if s.folder == "" {
+		return nil
+	}
+	return s.checkID(ctx, storeID)
+}
+
+// inStore fails unless the store has that id before and after a call. Only a folder must wait to hear of one, since its mount may have failed.
+func (s *Store) inStore(ctx context.Context, storeID string, call func() error) error {
 	if s.folder == "" && storeID == "" {
-		return s.putBytes(ctx, name, content)
+		return call()
 	}
 	if err := s.checkID(ctx, storeID); err != nil {
 		return err
 	}
-	if err := s.putBytes(ctx, name, content); err != nil {
+	if err := call(); err != nil {
 		return err
 	}
 	return s.checkID(ctx, storeID)

@@ -195,7 +195,7 @@ func (k *Keeper) sweep(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	places, err := s.ListChunks(ctx, k.pool)
+	places, err := s.ListChunks(ctx, k.expected(), k.pool)
 	if err != nil {
 		return err
 	}

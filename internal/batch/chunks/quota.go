@@ -49,6 +49,9 @@ func (a *accounts) setLocked(at store.ChunkPlace, to charge) {
 
 // admit charges a team for a chunk that it is about to store.
 func (k *Keeper) admit(ctx context.Context, at store.ChunkPlace, size int) error {
+	if err := k.opened.Load().CheckMounted(ctx, k.expected()); err != nil { // A write that is refused at once must cost nothing.
+		return err
+	}
 	if err := k.listOnce(ctx); err != nil || k.tryCharge(at, chargeFor(size)) {
 		return err
 	}
@@ -75,7 +78,7 @@ func (k *Keeper) listOnce(ctx context.Context) error {
 	if k.listed {
 		return nil
 	}
-	places, err := k.opened.Load().ListChunks(ctx, k.pool)
+	places, err := k.opened.Load().ListChunks(ctx, k.expected(), k.pool)
 	if err != nil {
 		return err
 	}
@@ -96,7 +99,7 @@ func (k *Keeper) measure(ctx context.Context, team string) error {
 	asking.SetLimit(callsAtOnce)
 	for _, at := range k.guesses(team) {
 		asking.Go(func() error {
-			size, err := k.opened.Load().ChunkSize(ctx, at)
+			size, err := k.opened.Load().ChunkSize(ctx, k.expected(), at)
 			k.mu.Lock()
 			defer k.mu.Unlock()
 			if err == nil && k.charges[at].guessed {

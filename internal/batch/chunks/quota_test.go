@@ -28,3 +28,36 @@ func TestAChunkOfAnEarlierReleaseCountsForAboutItsSize(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoreThatIsNotMountedForAWhileChangesNoAccount(t *testing.T) {
+	put := func(l *leader, content ...byte) error {
+		return l.Put(l.t.Context(), "ads", container.ChunkOf(content), content)
+	}
+	list := func(l *leader) error { return l.listOnce(l.t.Context()) }
+	for name, c := range map[string]struct {
+		listed    bool
+		meanwhile func(*leader) error
+	}{
+		"the first upload": {false, func(l *leader) error { return put(l, 'x') }},
+		"the listing":      {false, list},
+		"a later upload":   {true, func(l *leader) error { l.Quota = DefaultQuota; return put(l, 'x') }},
+		"a sweep":          {true, func(l *leader) error { return l.sweep(l.t.Context()) }},
+		"a measurement":    {true, func(l *leader) error { return l.measure(l.t.Context(), store.PlaceOf("pool", "ads", chunk).Team()) }},
+	} {
+		lead(t, func(l *leader) {
+			if l.shortTerms(time.Minute); c.listed {
+				l.check(list(l))
+			}
+			away := filepath.Join(l.t.TempDir(), "store")
+			l.check(os.Rename(l.dir, away), os.Mkdir(l.dir, 0o700))
+			if c.meanwhile(l) == nil {
+				t.Errorf("%s took an empty mount point for the store", name)
+			}
+			l.check(os.Remove(l.dir), os.Rename(away, l.dir))
+			l.Quota = 2 * leastCharge
+			if last, over := put(l, 'a'), put(l, 'b'); last != nil || !errors.Is(over, ErrOverQuota) {
+				t.Errorf("after %s, the last that fits: %v; one more: %v", name, last, over)
+			}
+		})
+	}
+}

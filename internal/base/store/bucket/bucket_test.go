@@ -275,7 +275,7 @@ func keepsChunks(t *testing.T, s *store.Store) {
 	check(t, err)
 	check(t, s.PutChunk(ctx, id, at, want))
 	check(t, s.ReadChunk(ctx, at, &got))
-	listed, err := s.ListChunks(ctx, "default")
+	listed, err := s.ListChunks(ctx, id, "default")
 	if err != nil || !slices.Equal(listed, []store.ChunkPlace{at}) || !bytes.Equal(got.Bytes(), want) {
 		t.Errorf("it lists %v (%v), and gave %d bytes", listed, err, got.Len())
 	}

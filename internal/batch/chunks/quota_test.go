@@ -10,6 +10,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/base/store"
 )
 
@@ -60,4 +61,20 @@ func TestAStoreThatIsNotMountedForAWhileChangesNoAccount(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnInputThatIsRefusedLeavesRoomForASmallerOne(t *testing.T) {
+	lead(t, func(l *leader) {
+		l.Quota = 3 * leastCharge
+		upload := func(chunks ...byte) (err error) {
+			for i := 0; i < len(chunks) && err == nil; i++ {
+				err = l.Put(l.t.Context(), "ads", container.ChunkOf(chunks[i:i+1]), chunks[i:i+1])
+			}
+			return err
+		}
+		if err := upload('a', 'b', 'c'); !errors.Is(err, ErrOverQuota) {
+			l.t.Fatal(err)
+		}
+		knownbug.Shows(l.t, "refused-input-fills-quota", "reached the scheduler's --input-quota", upload('d'))
+	})
 }

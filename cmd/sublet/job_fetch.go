@@ -110,6 +110,7 @@ func (c *jobFetchCmd) saveTasks(ctx context.Context, r *jobReader) error {
 }
 
 // fetchedAs returns each output by what follows the index in its file's name. Of two that need one name, it keeps the first, and fails.
+// So it does for a file that has the name of another output's folder, and keeps that other.
 func fetchedAs(files []string, pack bool) (outputs map[string]outputToSave, clash error) {
 	outputs = map[string]outputToSave{".stdout": {}, ".stderr": {Output: container.Output{Stderr: true}}}
 	for _, file := range files {
@@ -117,7 +118,15 @@ func fetchedAs(files []string, pack bool) (outputs map[string]outputToSave, clas
 		if other, taken := outputs[name]; !taken {
 			outputs[name] = outputToSave{container.Output{File: file}, pack && container.IsArchive(file)}
 		} else if path.Clean(other.File) != path.Clean(file) {
-			clash = fmt.Errorf("%s is not saved, since %s has its place; Python's results() gives both", file, other.File)
+			clash = results.PlaceTakenError{Of: file, By: other.File}
+		}
+	}
+	for name, inner := range outputs {
+		for dir := path.Dir(name); path.IsAbs(dir) && dir != "/"; dir = path.Dir(dir) {
+			if outer, taken := outputs[dir]; taken && !outer.packed {
+				delete(outputs, dir)
+				clash = results.PlaceTakenError{Of: outer.File, By: inner.File}
+			}
 		}
 	}
 	if err := checkFetchedApart(files); pack && err != nil {

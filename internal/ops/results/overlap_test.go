@@ -95,3 +95,32 @@ func TestOneHasItsTurnInAFolderAtATime(t *testing.T) {
 	})
 	wantTree(t, dir, tree{})
 }
+
+func TestAnOutputNeverTakesThePlaceOfOneFromAnotherPath(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		write func(io.Writer) error
+		fits  bool
+	}{
+		{"/out/a.csv", text("other"), false},
+		{"/out/a.csv", text("1"), true},
+		{"/out/d", text("1"), false},
+		{"/out/*.csv", tree{"a.csv": "other"}.pack, false},
+		{"/out/*.csv", tree{"a.csv": "1"}.pack, true},
+		{"/out/*", tree{"d/c": "other"}.pack, false},
+		{"/out/*", tree{"d/c": "3"}.pack, true},
+	} {
+		for _, supersedes := range []bool{false, true} {
+			dir := t.TempDir()
+			for range 2 {
+				fetch(t, dir, func(d *Draft) {
+					must(t, d.Replace(PlaceOf("0/out", "out/", true), supersedes, tree{"a.csv": "1", "b.csv": "2", "d/c": "3"}.pack))
+					if err := d.Replace(PlaceOf("0"+c.name, c.name, true), supersedes, c.write); (err == nil) != c.fits {
+						t.Errorf("%s beside out/ gives %v", c.name, err)
+					}
+				})
+				wantTree(t, dir, tree{"0/out/a.csv": "1", "0/out/b.csv": "2", "0/out/d/c": "3"})
+			}
+		}
+	}
+}

@@ -16,7 +16,7 @@ const Stale = "stale"
 // SetAsideCount is how many files and folders have been moved to [Stale].
 func (f *Folder) SetAsideCount() int64 { return f.setAside.Load() }
 
-// Replace saves an output, so that nothing else is in its place. What was there moves to [Stale]. Of that it removes the files
+// Replace saves an output, so that nothing older is in its place. What was there moves to [Stale]. Of that it removes the files
 // that the output has too: by name if it supersedes them, as that of a success does, and otherwise only with the same content.
 // Several may run at once, for places that are apart.
 func (d *Draft) Replace(p Place, supersedes bool, write func(io.Writer) error) error {
@@ -28,6 +28,8 @@ func (d *Draft) Replace(p Place, supersedes bool, write func(io.Writer) error) e
 	older, err := f.occupants(p)
 	if obstacle, ok := errors.AsType[obstacleError](err); ok {
 		err = f.SetAside(Place{name: obstacle.name})
+	} else if err == nil {
+		older, err = f.spareOthers(p, arrived, older)
 	}
 	if err != nil {
 		return err

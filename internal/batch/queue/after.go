@@ -63,6 +63,15 @@ func (c *Core) passVerdicts(now mono.Time) {
 	}
 }
 
+// doomed reports whether a job needs the success of one that has ended without it, whether or not it has heard.
+func (c *Core) doomed(j *job) bool {
+	m := j.row.GetJob()
+	return m.GetCancelledBy() != 0 || slices.ContainsFunc(m.GetAfter(), func(id uint64) bool {
+		return c.open[TaskID(id)] == nil && !slices.Contains(m.GetAfterAny(), id) &&
+			slices.ContainsFunc(c.verdicts, func(v verdict) bool { return v.job == TaskID(id) && !v.succeeded && len(v.waiting) > 0 })
+	})
+}
+
 // abandon cancels a job because one that it waited for did not succeed.
 func (c *Core) abandon(now mono.Time, id, because TaskID) {
 	if j := c.open[id]; j != nil && j.row.GetJob().GetCancelledBy() == 0 {

@@ -164,7 +164,7 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 		}
 		return
 	case t.hasCounted(r.ID): // It was early, or it ended after the ledger's backup.
-		if t.phase.queued() && (c.needs(t.job, anyJob) || r.Stopping) {
+		if t.phase.queued() && (c.lacksTurn(t.job) || r.Stopping) {
 			c.awaitGivenUp(t, r)
 		}
 		return

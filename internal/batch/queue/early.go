@@ -1,22 +1,23 @@
 package queue
 
 import (
+	"cmp"
 	"slices"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/mono"
 )
 
-// A restored queue may find a step's containers, and yet lack the success that let those start. The earlier job then runs again, and may
-// write what they read. So such a container is early: its end is no result, and its task runs again once that job has succeeded.
-// While the earlier job's output is being read, which may yet be lost, that is not known.
+// A restored queue may find a step's containers, and yet lack the end that let those start. The earlier job then runs again, or shows as
+// failed until it is retried, and may write what they read. So such a container is early: its end is no result, and its task waits for
+// that job anew. While the earlier job's output is being read, which may yet be lost, that is not known.
 type early struct {
-	aheadOfTurn []*aheadOfTurn
+	aheadOfTurn []*aheadOfTurn        // By id, so each comes after those that it awaits.
 	aheadByJob  map[*job]*aheadOfTurn // The same.
 	givenUp     []givenUp             // Oldest first.
 }
 
-// aheadOfTurn is a job that has had a container, though it awaits the success of an open one.
+// aheadOfTurn is a job that has had a container, though it awaits an open one, or is doomed.
 type aheadOfTurn struct {
 	job  *job
 	ends []ending // They have yet to count, so the next session reads them again.
@@ -28,18 +29,38 @@ type givenUp struct {
 	vouched uint64 // The change that stores it has a higher one.
 }
 
-// needs reports whether a job awaits the success of an open one that passes a test.
-func (c *Core) needs(j *job, passes func(*job) bool) bool {
-	m := j.row.GetJob()
-	return slices.ContainsFunc(m.GetAfter(), func(id uint64) bool {
+// awaits reports whether a job waits for an open one that passes a test.
+func (c *Core) awaits(j *job, passes func(*job) bool) bool {
+	return slices.ContainsFunc(j.row.GetJob().GetAfter(), func(id uint64) bool {
 		other := c.open[TaskID(id)]
-		return other != nil && !slices.Contains(m.GetAfterAny(), id) && passes(other)
+		return other != nil && passes(other)
 	})
 }
 
 func anyJob(*job) bool { return true }
 
-func (c *Core) runsAgain(j *job) bool { return j.unfinished() > j.collecting && c.aheadByJob[j] == nil }
+func (c *Core) lacksTurn(j *job) bool { return c.awaits(j, anyJob) || c.doomed(j) }
+
+// runsAgain reports whether it is certain that more must run before a job ends. known has the answers so far.
+func (c *Core) runsAgain(j *job, known map[*job]bool) bool {
+	runs, ok := known[j]
+	switch {
+	case ok, j.unfinished() == j.collecting, c.aheadByJob[j] != nil, c.mayBeCutShort(j):
+	default:
+		runs = !c.awaits(j, anyJob) || c.awaitsRerun(j, known)
+	}
+	known[j] = runs
+	return runs
+}
+
+func (c *Core) awaitsRerun(j *job, known map[*job]bool) bool {
+	return c.awaits(j, func(other *job) bool { return c.runsAgain(other, known) })
+}
+
+// mayBeCutShort reports whether a job's queued tasks may be about to be cancelled.
+func (c *Core) mayBeCutShort(j *job) bool {
+	return c.doomed(j) || j.row.GetCancelling() || slices.Contains(c.cancelledJobs, j) || j.group != nil && j.group.undecided > 0
+}
 
 func (e *early) holdsEnds() bool {
 	return slices.ContainsFunc(e.aheadOfTurn, func(a *aheadOfTurn) bool { return len(a.ends) > 0 })
@@ -48,21 +69,23 @@ func (e *early) holdsEnds() bool {
 // noteIfAhead is for a job that has had a container. It returns nil if that was in its turn.
 func (c *Core) noteIfAhead(j *job) *aheadOfTurn {
 	a := c.aheadByJob[j]
-	if a == nil && c.needs(j, anyJob) {
+	if a == nil && c.lacksTurn(j) {
 		if a = (&aheadOfTurn{job: j}); c.aheadByJob == nil {
 			c.aheadByJob = map[*job]*aheadOfTurn{}
 		}
-		c.aheadOfTurn, c.aheadByJob[j] = append(c.aheadOfTurn, a), a
+		i, _ := slices.BinarySearchFunc(c.aheadOfTurn, j.ID, func(other *aheadOfTurn, id TaskID) int { return cmp.Compare(other.job.ID, id) })
+		c.aheadOfTurn, c.aheadByJob[j] = slices.Insert(c.aheadOfTurn, i, a), a
 	}
 	return a
 }
 
 // judgeAhead decides on each job that is ahead of its turn, once that can be done.
 func (c *Core) judgeAhead(now mono.Time) {
+	known := map[*job]bool{}
 	for i := 0; i < len(c.aheadOfTurn) && !c.behind(); {
 		a := c.aheadOfTurn[i]
-		isEarly := c.needs(a.job, c.runsAgain)
-		if !isEarly && c.needs(a.job, anyJob) {
+		isEarly := c.doomed(a.job) || c.awaitsRerun(a.job, known)
+		if !isEarly && c.awaits(a.job, anyJob) {
 			i++
 			continue
 		}

@@ -195,3 +195,120 @@ func TestACancelledStepStaysSoThoughARestoreRepeatsThoseBefore(t *testing.T) {
 	w.runInTurn(steps[:2]...)
 	w.want(steps[2], Cancelled, 0)
 }
+
+func TestARestoreKeepsNoStepOfAJobThatItShowsAsFailed(t *testing.T) {
+	for _, outputOnNode := range []bool{true, false} {
+		for ended := range 3 {
+			t.Run(fmt.Sprint(outputOnNode, ended), func(t *testing.T) {
+				w := newStoredWorld(t, 3)
+				first := w.array(2, nil)
+				second := w.array(1, after(first))
+				later := []TaskID{second, w.array(1, after(second))}
+				w.settle()
+				w.exit(1, first)
+				restore := w.backUpQueue()
+				must(0, w.retry(first))
+				w.settle()
+				if w.exit(0, first); outputOnNode {
+					w.exitWithNoStore(w.running()[0], 0)
+					w.readOutput(false)
+				} else {
+					w.exit(0, first+1)
+				}
+				w.runInTurn(later[:ended]...)
+				w.slowStops = true
+				if restore(); outputOnNode {
+					w.settle()
+					w.Collected(w.now, w.nextExit(), []*pb.OutputPart{{}})
+					w.step() // Before the verdict is passed on.
+				}
+				w.settle()
+				for _, id := range w.running() {
+					w.end(id, container.Exited, 0)
+				}
+				w.settle()
+				w.wantState(Cancelled, later...)
+				must(0, w.retry(first))
+				w.runInTurn(first, later[0], later[1])
+			})
+		}
+	}
+}
+
+func TestASecondRestoreDoesNotCancelAStepThatWentWithAFailure(t *testing.T) {
+	w := newStoredWorld(t, 3)
+	first := w.array(1, nil)
+	steps := []TaskID{first, w.array(1, after(first))}
+	restore := w.runLast(steps)
+	restore()
+	w.settle()
+	w.NoRoom(w.now, w.nextExit(), errAway)
+	w.settle()
+	w.wantState(Cancelled, steps[1])
+	restore()
+	w.readOutput(false)
+	w.runInTurn(steps[1])
+}
+
+func TestACleanUpRunsAgainAfterAJobThatARestoreRepeats(t *testing.T) {
+	for _, lost := range []bool{true, false} {
+		for _, ended := range []bool{true, false} {
+			t.Run(fmt.Sprint(lost, ended), func(t *testing.T) {
+				w := newStoredWorld(t, 3)
+				first := w.array(1, nil)
+				second := w.array(1, afterAny(first))
+				steps := []TaskID{first, second, w.array(1, afterAny(second))}
+				restore := w.runLast(steps)
+				if ended {
+					w.exit(0, steps[2])
+				}
+				restore()
+				if w.readOutput(lost); lost {
+					w.runInTurn(steps...)
+				} else if !ended {
+					w.runInTurn(steps[2])
+				}
+				w.want(steps[2], Succeeded, uint32(oneIf(lost)))
+			})
+		}
+	}
+}
+
+func TestARestoreRepeatsNoCleanUpOfAJobThatDoesNotRunAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		options func(*pb.SubmitJobRequest)
+		end     func(*storedWorld, TaskID)
+	}{
+		"a failed group": {together, func(w *storedWorld, job TaskID) { w.exit(1, job) }},
+		"a cancel": {
+			func(m *pb.SubmitJobRequest) { m.MaxRunning = 1 },
+			func(w *storedWorld, job TaskID) { w.CancelJob(w.now, job) },
+		},
+		"a failure with output": {nil, func(w *storedWorld, job TaskID) {
+			w.exit(0, job)
+			w.exitWithNoStore(w.running()[0], 1)
+			w.readOutput(false)
+		}},
+	} {
+		for between := range 3 {
+			t.Run(fmt.Sprint(name, between), func(t *testing.T) {
+				w := newStoredWorld(t, 3)
+				first := w.array(2, c.options)
+				last := first
+				for range between {
+					last = w.array(1, after(last))
+				}
+				cleanUp := w.array(1, afterAny(last))
+				w.settle()
+				restore := w.backUpQueue()
+				c.end(w, first)
+				w.runInTurn(cleanUp)
+				restore()
+				if w.settle(); w.HasExits() {
+					w.readOutput(true)
+				}
+				w.want(cleanUp, Succeeded, 0)
+			})
+		}
+	}
+}

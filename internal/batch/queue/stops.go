@@ -26,6 +26,8 @@ func (t *task) stopReason() container.StopReason {
 		return container.StopJob
 	case t.job.group != nil && !t.dismissed && t.job.row.GetJob().GetFailed() > 0: // It shares the fate of its peer, which a restore may run again.
 		return container.StopAttempt
+	case !t.dismissed && t.job.row.GetJob().GetCancelledBy() != 0: // Or that of an earlier step.
+		return container.StopAttempt
 	}
 	return container.StopTask
 }

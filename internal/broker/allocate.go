@@ -22,11 +22,16 @@ func (c *Core) Allocate(now mono.Time, session api.Session, requests []api.Reque
 			continue
 		}
 		j.version, j.request, j.digest = r.Version, r.Spec.Request, c.digests.of(r.Spec)
-		if c.screen(now, j, r.Spec); j.link != nil {
-			j.spec = r.Spec
-		}
-		c.log.queue.allocates, c.log.urgent = append(c.log.queue.allocates, j), true
+		c.queueAllocate(now, j, r.Spec)
 	}
+}
+
+func (c *Core) queueAllocate(now mono.Time, j *job, spec *container.Spec) {
+	j.spec, j.crowded, j.proposed = nil, false, false
+	if c.screen(now, j, spec); j.link != nil || j.crowded {
+		j.spec = spec
+	}
+	c.log.queue.allocates, c.log.urgent = append(c.log.queue.allocates, j), true
 }
 
 // screen decides what to propose: an intent with room set aside, a refusal, or only a look at the id's record.
@@ -35,7 +40,7 @@ func (c *Core) screen(now mono.Time, j *job, spec *container.Spec) {
 	switch l := c.byNode[j.node]; {
 	case l == nil || l.pool != j.call.pool:
 		j.refusal = container.NoLink
-	case l.tenant(j.id) != nil, l.departed.has(j.id):
+	case l.tenant(j.id) != nil:
 	case l.hello.Level < spec.Level():
 		j.refusal = container.GrantClosed // Until its agent is upgraded. NotAllowed would say that the spec is at fault.
 	case j.version != l.terms.Version:
@@ -43,7 +48,9 @@ func (c *Core) screen(now mono.Time, j *job, spec *container.Spec) {
 	case !l.open(now):
 		j.refusal = container.GrantClosed
 	case !l.allocated.Add(j.request).Fits(l.terms.Target):
-		j.refusal = container.NoRoom
+		if j.crowded = l.surelyAllocated().Add(j.request).Fits(l.terms.Target); !j.crowded {
+			j.refusal = container.NoRoom
+		}
 	default:
 		j.link = l
 		l.add(tenant{id: j.id, request: j.request})
@@ -89,11 +96,12 @@ func (c *Core) release(j *job) {
 	j.link, j.spec = nil, nil
 }
 
-func (c *Core) allocated(j *job, r *ledger.Found) {
-	j.committed = true
-	if r.Verdict == ledger.Absent && c.byNode[j.node] != nil {
-		c.byNode[j.node].departed.forget(j.id)
+func (c *Core) allocated(now mono.Time, j *job, r *ledger.Found) {
+	if r.Verdict == ledger.Absent && j.crowded && !j.answered {
+		c.queueAllocate(now, j, j.spec)
+		return
 	}
+	j.committed = true
 	if r.Verdict == ledger.Done && r.State == container.Intent && j.holdsRoom() && r.Epoch == j.link.epoch() {
 		c.start(j, r.Stopping)
 	} else {

@@ -41,6 +41,8 @@ type job struct {
 	spec *container.Spec
 
 	proposed, committed, answered bool
+	// crowded means that its room is set aside for requests ahead of it. It is screened again once the ledger has seen those.
+	crowded bool
 }
 
 // call is the jobs of one Allocate or Stop. They share a deadline.

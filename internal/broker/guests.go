@@ -134,7 +134,11 @@ func (c *Core) deadlines(now mono.Time, l *Link) (due []link.Due) {
 			}
 		}
 		if within, why := c.deadlineIn(now, p, l); why != 0 {
-			due = append(due, link.Due{ID: id, Within: max(0, within), Reason: why})
+			d := link.Due{ID: id, Within: max(0, within), Reason: why}
+			if why == container.LeaseExpired && p.silent && now.Add(within) == l.silenceEnds(p) {
+				d.LastBeat = p.datedBeat
+			}
+			due = append(due, d)
 		}
 	}
 	return due
@@ -158,8 +162,8 @@ func (c *Core) deadlineIn(now mono.Time, p *pool, l *Link) (within time.Duration
 		return strayWithin, container.Stopped
 	}
 	rules, own := l.rulesFor(p), l.leaseFor(p).Expiry
-	if now >= p.renewUntil { // As late as the lease of a node of its own could last.
-		within, why = p.silentAt.Add(renewWindow+own).Sub(now), container.LeaseExpired
+	if now >= p.renewUntil {
+		within, why = l.silenceEnds(p).Sub(now), container.LeaseExpired
 	}
 	if l.renewedAt != 0 && own < l.terms.Lease.Expiry {
 		if left := l.renewedAt.Add(own).Sub(now); why == 0 || left < within {
@@ -175,6 +179,11 @@ func (c *Core) deadlineIn(now mono.Time, p *pool, l *Link) (within time.Duration
 		stop(c.commandedStop(p.name))
 	}
 	return within, why
+}
+
+// silenceEnds returns when a silent pool's containers must be gone: as late as the lease of a node of its own could last.
+func (l *Link) silenceEnds(p *pool) mono.Time {
+	return p.silentAt.Add(renewWindow + l.leaseFor(p).Expiry)
 }
 
 // commandedStop returns when a pool's stop switch falls due, if a command has thrown it. The policy need not have the pool.

@@ -8,7 +8,6 @@ import (
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
@@ -105,6 +104,22 @@ func TestAnOutageOfTheLedgerDoesNotLengthenAGuestsLease(t *testing.T) {
 	equal(t, "with a new heartbeat", tick(13*time.Second, 3*time.Second), 13*time.Second+ledger.SessionLife)
 }
 
+func TestEveryBrokerNamesTheHeartbeatThatAGuestsDeadlineFollowsFrom(t *testing.T) {
+	w, n := moved(t)
+	n.runsForOther("native")
+	w.dead = true
+	w.run(10 * time.Second)
+	lastBeat := func() time.Duration {
+		n.report(link.Report{Beat: true})
+		return n.lastOrder().Due[0].LastBeat
+	}
+	first := lastBeat()
+	n = n.relink(0, "guest", "native")
+	if second := lastBeat(); first == 0 || second != first {
+		t.Errorf("one names %v, and the other %v", first, second)
+	}
+}
+
 func TestAPoolThatHasLeftThePolicyKeepsItsLease(t *testing.T) {
 	w, n := moved(t)
 	n.runsForOther("other's")
@@ -142,11 +157,7 @@ func TestABrokerThatRestartedKnowsTheLeaseOfAPoolThatHasLeftThePolicy(t *testing
 	w.start(1)
 	n = n.relink(0, "guest", "other's")
 	w.run(10 * time.Second)
-	var broken error
-	if at, _ := n.due("other's"); at.Sub(died) > 19*time.Second {
-		broken = fmt.Errorf("it may stay for %v", at.Sub(died))
-	}
-	knownbug.Shows(t, "new-broker-lengthens-guests-lease", "it may stay", broken)
+	n.wantDue("other's", container.LeaseExpired, died, 11*time.Second, 19*time.Second)
 }
 
 func TestAPoolsStopSwitchReachesItsContainersOnAMovedNode(t *testing.T) {

@@ -66,9 +66,8 @@ type Link struct {
 	endsAt    uint64        // The place in the pool's ends that amount reflects.
 	shown     grant.Outlook // After policy.
 
-	tenants  []tenant
-	tags     []byte // Invariant: tags[i] is tagOf(tenants[i].id).
-	departed departed
+	tenants []tenant
+	tags    []byte // Invariant: tags[i] is tagOf(tenants[i].id).
 	// allocated counts a container from when room is set aside for it, until the node says that it is gone.
 	// It then counts in leaving until the ledger has that, because amount may not fall ahead of the ends.
 	allocated, leaving grant.Resources

@@ -39,7 +39,26 @@ func NextPolicy(inForce ledger.Policy, source string, at time.Time) (ledger.Poli
 			next.Totals = append(next.Totals, ledger.PoolTotal{Pool: p.Name, Total: total})
 		}
 	}
+	next.Retired = retired(&inForce, checked)
 	return next, nil
+}
+
+// retired returns the pools that have left by the next version, with no longer a lease than the ledger will wait out.
+func retired(inForce *ledger.Policy, next *policy.Policy) (left []ledger.RetiredPool) {
+	keep := func(pool string, lease grant.Lease) {
+		if next.Pool(pool) == nil && len(left) < policy.MaxPools {
+			left = append(left, ledger.RetiredPool{Pool: pool, Lease: policy.Shorten(lease, next.LongestLease())})
+		}
+	}
+	if old, err := policy.Parse(inForce.Source); err == nil {
+		for _, p := range old.Pools() {
+			keep(p.Name, p.Lease())
+		}
+	}
+	for _, r := range inForce.Retired {
+		keep(r.Pool, r.Lease)
+	}
+	return left
 }
 
 // Rewrite returns the version after inForce, with other closures in its source. That is the very same if the edit changes none.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
@@ -56,8 +57,22 @@ func (c *Core) pool(name string) *pool {
 	if p == nil {
 		p = &pool{name: name}
 		c.pools = append(c.pools, p)
+		c.recallLease(p)
 	}
 	return p
+}
+
+// recallLease gives a pool that has left the policy its last lease, though this broker may never have seen that.
+func (c *Core) recallLease(p *pool) {
+	for _, r := range c.source.Retired {
+		if r.Pool == p.name {
+			p.rules.Lease = c.bounded(r.Lease)
+		}
+	}
+}
+
+func (c *Core) bounded(lease grant.Lease) grant.Lease {
+	return policy.Shorten(lease, cmp.Or(c.cfg.MaxLease, ledger.MaxLease))
 }
 
 func (c *Core) learnPools(r *ledger.Result) {
@@ -97,6 +112,7 @@ func (c *Core) adopt(now mono.Time, source ledger.Policy, closures []ledger.Clos
 			p.rules, changed[p] = rules, rules != p.rules
 		} else { // The ledger waits out no longer a lease before it calls a node lost.
 			p.rules.Lease = policy.Shorten(p.rules.Lease, c.policy.LongestLease())
+			c.recallLease(p)
 		}
 	}
 	for _, l := range slices.Clone(c.links) {
@@ -137,7 +153,7 @@ func (c *Core) ruleOf(l *Link) policy.NodeRule {
 func (c *Core) rulesOf(p *pool) policy.Rules {
 	o := onset(&c.source, p.name)
 	rules := p.policy.Rules(policy.Onset{Cap: time.Unix(o.Cap, 0), Stop: time.Unix(o.Stop, 0)}, c.wall)
-	rules.Lease = policy.Shorten(rules.Lease, cmp.Or(c.cfg.MaxLease, ledger.MaxLease))
+	rules.Lease = c.bounded(rules.Lease)
 	return rules
 }
 

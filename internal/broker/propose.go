@@ -230,7 +230,7 @@ func (c *Core) resolve(now mono.Time, f *flight, r *ledger.Result) {
 		c.stopped(j, &r.Stops[i])
 	}
 	for i, j := range f.allocates {
-		c.allocated(j, &r.Allocates[i])
+		c.allocated(now, j, &r.Allocates[i])
 	}
 	if r.Tick != nil {
 		c.ticked(now, f, r)

@@ -74,6 +74,17 @@ func (t *tenant) answer(a api.Answer) {
 	t.waiters = nil
 }
 
+// surelyAllocated leaves out the tenants that await the ledger. Any of those may be the repeat of a request whose container has ended.
+func (l *Link) surelyAllocated() grant.Resources {
+	sum := l.allocated
+	for i := range l.tenants {
+		if t := &l.tenants[i]; t.stage == reserved {
+			sum = sum.Sub(t.request)
+		}
+	}
+	return sum
+}
+
 func (l *Link) addAllocated(delta grant.Resources) {
 	l.relend(func() { l.allocated = l.allocated.Add(delta) })
 	if l.phase == serving {
@@ -166,7 +177,6 @@ func (c *Core) changed(ch *change, v ledger.Verdict) {
 	t := l.tenant(ch.ID)
 	waiting := *t
 	l.remove(t)
-	l.departed.add(ch.ID, cap(l.tenants)) // A scheduler has no more unanswered than fit the node.
 	if ch.State == container.Refused {
 		waiting.answer(c.refusal(l.pool, ch.Refusal, l.hello.Node))
 		return

@@ -171,6 +171,14 @@ type Policy struct {
 	CheckPools bool   // A node joins only a pool that its certificate names. Otherwise it may also stay in the one that it has.
 	Migrated   bool   // The closures that commands wrote into Source in format 1 have been moved out.
 	Nonce      uint64 // Tells a retry from another command whose version looks the same.
+
+	Retired []RetiredPool // Format 5. The last pools to have left Source, newest first. Never changed in place.
+}
+
+// RetiredPool is the lease that still holds for the containers of a pool that has left the policy.
+type RetiredPool struct {
+	Pool  string
+	Lease grant.Lease
 }
 
 // PoolTotal is a pool's cap on the sum of its containers. Only the ledger sees them all, so it is checked here.

@@ -24,7 +24,7 @@ func (l *Ledger) setPolicy(change *SetPolicy) Verdict {
 	}
 	l.closures = closures
 	h.OldLeasesEnd = max(h.OldLeasesEnd, h.Now.At+RenewWindow+old.LongestLease)
-	p.Onsets, p.Totals = slices.Clone(p.Onsets), slices.Clone(p.Totals)
+	p.Onsets, p.Totals, p.Retired = slices.Clone(p.Onsets), slices.Clone(p.Totals), slices.Clone(p.Retired)
 	h.Policies = append(h.Policies, p)
 	h.Policies = slices.Delete(h.Policies, 0, max(0, len(h.Policies)-PolicyVersions))
 	return Done

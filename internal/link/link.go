@@ -210,6 +210,9 @@ type Due struct {
 	ID     container.ID
 	Within time.Duration // Of this message's arrival.
 	Reason container.Reason
+	// LastBeat, if set, names the scheduler's heartbeat that this follows from. The earliest deadline for one stands, since a
+	// broker that started later can't tell how long the ledger's clock has stood still.
+	LastBeat time.Duration
 }
 
 // Terms is the node's side of a grant. Node and broker each work out the amount, with [grant.Follow].

@@ -6,8 +6,10 @@
 
 **Cause.** A broker sets room aside before it asks the ledger. A repeat of a container that had ended held that room until the ledger answered.
 
-**Fix.** A link remembers hashes of its last tenants, at least as many as it has held at once. For such an id the broker only looks up the record. If there is none, the answer is unknown and the hash is dropped, so the next try starts.
+**First try.** A link remembered hashes of its last tenants, and set no room aside for those. A repeat that was older than they, or than the link, still held room.
 
-**Cost.** Up to about 16 bytes for each tenant, and a search of those at each request. A repeat that is older than those, or than the link, still holds room for a moment.
+**Fix.** A request is not refused for room that only awaits the ledger. The broker looks up its id, which takes as long as the answers to those ahead of it, and then screens it again. The hashes are gone.
 
-**Tests.** `TestARepeatedRequestOfAnEndedContainerTakesNoRoomFromTheNext` and `TestANewIDThatIsTakenForARepeatStartsAtItsSecondTry`.
+**Cost.** Such a request takes two commits, whether it then starts or is refused. Each request that does not fit takes a scan of the node's containers. `BenchmarkContainer`, whose requests all fit, took 5.6 to 5.9 µs, against 5.3 to 6.0 before (three runs each).
+
+**Tests.** Those of `repeats_test.go` in `internal/broker`.

@@ -16,3 +16,5 @@
 
 **Why a snapshot can't be seen.** Take two histories. In one, the scheduler's machine loses power at some moment. In the other it is snapshotted then, takes a task while no broker answers, and is put back. Disk, clock and ledger are
 afterwards the same in both, so any rule raises the alert in both or in neither. Only the submitter knows of the task, and is told `not_found` if it asks.
+
+The same holds of a backup from before 0.5.0 in an emptied folder: it is bit for bit a folder that is being upgraded. A backup that is written in place after a kill differs from a crash only in its files' times of change. Going by those was not tried.

@@ -6,8 +6,18 @@ Found by the independent test of the core.
 
 **Cause.** Each tick dated the last heartbeat afresh, by a clock that stands still in an outage. A removed pool took the lease of the new one.
 
-**Fix.** A broker never dates one heartbeat later than it did before. A removed pool keeps its lease, up to the longest in the policy, since the ledger waits out no more. A broker that starts later knows neither, which is still open.
+**Fix.** A broker never dates one heartbeat later than it did before. A removed pool keeps its lease, up to the longest in the policy, since the ledger waits out no more.
 
 **Cost.** None.
 
 **Test.** `TestAnOutageOfTheLedgerDoesNotLengthenAGuestsLease`, `TestAPoolThatHasLeftThePolicyKeepsItsLease`.
+
+## A broker that started later knew neither
+
+**Fix.** From format 5 on, each version of the policy lists the leases of the last 64 pools that have left it. And a deadline names the heartbeat that it follows from, so the agent keeps the earliest that any broker gave for that one.
+
+**Not chosen.** Storing the heartbeat's time of day in the ledger. A clock that is wrong would then kill early.
+
+**Cost.** Two new fields, which 0.4.0 ignores. An outage is still added if no broker had told the agent's present process of the silence. Nothing that runs has then timed that outage against the heartbeat.
+
+**Tests.** `TestABrokerThatRestartedKnowsTheLeaseOfAPoolThatHasLeftThePolicy`, `TestEveryBrokerNamesTheHeartbeatThatAGuestsDeadlineFollowsFrom` and `TestOnlyALaterHeartbeatPutsOffAContainersExpiry`.

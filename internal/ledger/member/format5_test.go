@@ -30,6 +30,15 @@ func TestSavedSamplesOfFormat5Open(t *testing.T) {
 	}
 }
 
+func TestOnlyFormat5KeepsTheLeaseOfARetiredPool(t *testing.T) {
+	for format, want := range map[uint32]int{ledger.Format4: 0, ledger.Format5: 1} {
+		change := &ledger.SetPolicy{Policy: ledger.Policy{Version: 1, Retired: []ledger.RetiredPool{{Pool: "gone"}}}}
+		if p := told([][]byte{entryIn(format, 2, time.Second, ledger.Batch{SetPolicy: change})}).ledger.Policy(); p.Version != 1 || len(p.Retired) != want {
+			t.Errorf("format %d keeps %+v", format, p)
+		}
+	}
+}
+
 func TestOnlyFormat5KeepsAStopsReasonAndARefusalsPart(t *testing.T) {
 	session := api.Session{Cluster: 7, Pool: "default", Number: 1}
 	intent := func(id container.ID) ledger.Allocate {

@@ -15,6 +15,9 @@ func dropNewerFields(b *ledger.Batch, format uint32) {
 		for i := range b.Stops {
 			b.Stops[i].Reason = 0
 		}
+		if b.SetPolicy != nil {
+			b.SetPolicy.Policy.Retired = nil
+		}
 	}
 	if format < ledger.Format4 {
 		for i := range b.Attaches {

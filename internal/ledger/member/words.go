@@ -135,6 +135,9 @@ func policyTo(p ledger.Policy) *pb.Policy {
 		Author: []byte(p.Author), Note: []byte(p.Note), UnixTime: p.UnixTime,
 		CheckPools: p.CheckPools, Migrated: p.Migrated, Nonce: p.Nonce,
 		Onsets: apipb.Each(p.Onsets, func(o ledger.Onset) *pb.Onset { return &pb.Onset{Pool: o.Pool, Cap: o.Cap, Stop: o.Stop} }),
+		Retired: apipb.Each(p.Retired, func(r ledger.RetiredPool) *pb.RetiredPool {
+			return &pb.RetiredPool{Pool: r.Pool, Hold: int64(r.Lease.Hold), Expiry: int64(r.Lease.Expiry)}
+		}),
 		Totals: apipb.Each(p.Totals, func(t ledger.PoolTotal) *pb.PoolTotal {
 			return &pb.PoolTotal{Pool: t.Pool, Cpu: int64(t.CPU), Memory: int64(t.Memory)}
 		}),
@@ -146,6 +149,9 @@ func policyFrom(m *pb.Policy) ledger.Policy {
 		Version: m.GetVersion(), Source: string(m.GetSource()), LongestLease: time.Duration(m.GetLongestLease()),
 		Author: string(m.GetAuthor()), Note: string(m.GetNote()), UnixTime: m.GetUnixTime(),
 		CheckPools: m.GetCheckPools(), Migrated: m.GetMigrated(), Nonce: m.GetNonce(),
+		Retired: apipb.Each(m.GetRetired(), func(r *pb.RetiredPool) ledger.RetiredPool {
+			return ledger.RetiredPool{Pool: r.GetPool(), Lease: grant.Lease{Hold: time.Duration(r.GetHold()), Expiry: time.Duration(r.GetExpiry())}}
+		}),
 		Totals: apipb.Each(m.GetTotals(), func(t *pb.PoolTotal) ledger.PoolTotal {
 			return ledger.PoolTotal{Pool: t.GetPool(), Total: grant.Total(resources(t.GetCpu(), t.GetMemory()))}
 		}),

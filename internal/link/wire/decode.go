@@ -173,7 +173,7 @@ func orderFrom(m *linkv1.Order) (*link.Order, error) {
 		Stops: apipb.Each(m.GetStops(), id), Settled: apipb.Each(m.GetSettled(), id), Stamp: stampFrom(m.GetStamp()), Adrift: m.GetAdrift(),
 		Brokers: m.GetBrokers(), Pending: m.GetPending(),
 		Due: apipb.Each(m.GetDue(), func(d *linkv1.Due) link.Due {
-			return link.Due{ID: id(d.GetId()), Within: time.Duration(d.GetWithinNanos()), Reason: container.Reason(d.GetReason())}
+			return link.Due{ID: id(d.GetId()), Within: time.Duration(d.GetWithinNanos()), Reason: container.Reason(d.GetReason()), LastBeat: time.Duration(d.GetLastBeatNanos())}
 		}),
 	}
 	for _, s := range o.Starts { // A node builds paths from ids, so it checks them for itself.

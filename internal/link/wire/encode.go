@@ -148,7 +148,7 @@ func orderTo(o *link.Order) *linkv1.Order {
 		Stops: apipb.Each(o.Stops, text), Settled: apipb.Each(o.Settled, text), Stamp: stampTo(o.Stamp), Adrift: o.Adrift,
 		Brokers: o.Brokers, Pending: o.Pending,
 		Due: apipb.Each(o.Due, func(d link.Due) *linkv1.Due {
-			return &linkv1.Due{Id: string(d.ID), WithinNanos: int64(d.Within), Reason: subletv1.Reason(d.Reason)}
+			return &linkv1.Due{Id: string(d.ID), WithinNanos: int64(d.Within), Reason: subletv1.Reason(d.Reason), LastBeatNanos: int64(d.LastBeat)}
 		}),
 	}
 	if t.Fit {

@@ -41,7 +41,7 @@ func samples() []Message {
 			},
 			Starts: []link.Start{{ID: "d", Version: version, Spec: &container.Spec{Command: []string{"true"}, Request: size(1)}}},
 			Stops:  []container.ID{"a"}, Settled: []container.ID{"c"}, Stamp: stamp, Adrift: true,
-			Brokers: []string{"a:1"}, Due: []link.Due{{ID: "e", Within: time.Second, Reason: container.Drained}}, Pending: true,
+			Brokers: []string{"a:1"}, Due: []link.Due{{ID: "e", Within: time.Second, Reason: container.Drained, LastBeat: time.Minute}}, Pending: true,
 		}},
 		{Spare: &link.Spare{Of: 4, RevokedVersion: "v"}},
 		{Revoked: &link.Revoked{Serials: "1\n2"}},

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -59,7 +60,7 @@ func (c *Core) accept(now mono.Time, o *link.Order) bool {
 	}
 	for _, d := range o.Due {
 		if k := c.find(d.ID); k != nil && k.Phase != host.Gone {
-			c.due[d.ID] = doom{now.Add(d.Within), container.End{Reason: d.Reason, Detail: dueDetails[d.Reason]}}
+			c.due[d.ID] = doom{c.dueAt(now, d), container.End{Reason: d.Reason, Detail: dueDetails[d.Reason]}}
 		}
 	}
 	if renews || len(o.Due) > 0 {
@@ -74,6 +75,24 @@ func (c *Core) accept(now mono.Time, o *link.Order) bool {
 	changed = changed || t.Target != c.terms.Target
 	c.terms = *t
 	return changed
+}
+
+// silence is the earliest deadline that a container was given for one last heartbeat. See [link.Due].
+type silence struct {
+	lastBeat time.Duration
+	ends     mono.Time
+}
+
+func (c *Core) dueAt(now mono.Time, d link.Due) mono.Time {
+	at := now.Add(d.Within)
+	if d.LastBeat == 0 {
+		return at
+	}
+	if known := c.silences[d.ID]; known.lastBeat == d.LastBeat {
+		at = min(at, known.ends)
+	}
+	c.silences[d.ID] = silence{d.LastBeat, at}
+	return at
 }
 
 // admit makes the last check on a start, and starts it.

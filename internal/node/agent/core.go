@@ -69,6 +69,7 @@ type Core struct {
 	fittedAt   mono.Time // When allocations last ran unsqueezed.
 	doomed     map[container.ID]doom
 	due        map[container.ID]doom // As in link.Order.
+	silences   map[container.ID]silence
 	costly     costlyPages
 
 	peer peer
@@ -80,7 +81,7 @@ func New(cfg Config, h host.Host, policy planner.Maker, out Out) *Core {
 	c := &Core{
 		cfg: cfg, host: h, policy: policy(h.Saved()), out: out,
 		leaseStart: armed.LeaseStart, lease: armed.Lease,
-		doomed: map[container.ID]doom{}, due: map[container.ID]doom{}, costly: costlyPages{},
+		doomed: map[container.ID]doom{}, due: map[container.ID]doom{}, silences: map[container.ID]silence{}, costly: costlyPages{},
 		peer: peer{patience: link.Silence, reported: map[container.ID]struct{}{}},
 	}
 	c.decision.Usage.Reserve.Memory, c.decision.Inherited = armed.Reserve, armed

@@ -79,6 +79,19 @@ func TestAContainersOwnDeadlineIsMetWithoutALinkAndTouchesNoOther(t *testing.T) 
 	s.wantEnds(map[container.ID]container.Reason{"c0": container.LeaseExpired, "c1": container.Drained})
 }
 
+func TestOnlyALaterHeartbeatPutsOffAContainersExpiry(t *testing.T) {
+	s := newStory(t, size(16, 64), size(8, 20))
+	s.fill(2, withNotice(0))
+	s.silent = true
+	expires := func(id container.ID, within, lastBeat time.Duration) link.Due {
+		return link.Due{ID: id, Within: within, Reason: container.LeaseExpired, LastBeat: lastBeat}
+	}
+	s.order(link.Order{Due: []link.Due{expires("c0", 10*time.Second, 1), expires("c1", 10*time.Second, 1)}})
+	s.order(link.Order{Due: []link.Due{expires("c0", 20*time.Second, 1), expires("c1", 20*time.Second, 2)}})
+	s.run(10 * time.Second)
+	s.wantPhases(host.Gone, host.Live)
+}
+
 func TestARenewalLiftsAContainersDeadline(t *testing.T) {
 	s := newStory(t, size(16, 64), size(8, 20))
 	s.fill(1, withNotice(time.Minute))

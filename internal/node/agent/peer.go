@@ -130,6 +130,7 @@ func (c *Core) queueEnds(containers []host.Container) {
 		}
 		delete(c.doomed, k.ID)
 		delete(c.due, k.ID)
+		delete(c.silences, k.ID)
 		if _, sent := p.reported[k.ID]; !sent && p.phase >= reconciling {
 			p.reported[k.ID] = struct{}{}
 			p.ends, p.news = append(p.ends, link.Ended{ID: k.ID, End: c.costly.endOf(k)}), true

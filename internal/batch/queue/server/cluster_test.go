@@ -156,7 +156,7 @@ func TestARefillAtEachEndIsNeverRefusedForRoom(t *testing.T) {
 	w.wantEachRanOnce(t, c, s, submit(t, s, 1000, time.Millisecond))
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	// Only a stall repeats a request. If its container has ended meanwhile, the broker holds room for it until the ledger says so.
+	// Only a stall repeats a request. The broker's own tests allow no refusal for a repeat.
 	if refused := w.refusals[container.NoRoom]; refused > w.repeats {
 		t.Fatalf("%d refusals for room, after %d repeated requests", refused, w.repeats)
 	}

@@ -438,9 +438,11 @@ type Policy struct {
 	Onsets       []*Onset               `protobuf:"bytes,7,rep,name=onsets,proto3" json:"onsets,omitempty"`
 	Totals       []*PoolTotal           `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
 	// Format 2.
-	CheckPools    bool   `protobuf:"varint,9,opt,name=check_pools,json=checkPools,proto3" json:"check_pools,omitempty"`
-	Migrated      bool   `protobuf:"varint,10,opt,name=migrated,proto3" json:"migrated,omitempty"`
-	Nonce         uint64 `protobuf:"fixed64,11,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	CheckPools bool   `protobuf:"varint,9,opt,name=check_pools,json=checkPools,proto3" json:"check_pools,omitempty"`
+	Migrated   bool   `protobuf:"varint,10,opt,name=migrated,proto3" json:"migrated,omitempty"`
+	Nonce      uint64 `protobuf:"fixed64,11,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Format 5.
+	Retired       []*RetiredPool `protobuf:"bytes,12,rep,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,73 @@ func (x *Policy) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Policy) GetRetired() []*RetiredPool {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
+type RetiredPool struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	Hold          int64                  `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`
+	Expiry        int64                  `protobuf:"varint,3,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredPool) Reset() {
+	*x = RetiredPool{}
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredPool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredPool) ProtoMessage() {}
+
+func (x *RetiredPool) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredPool.ProtoReflect.Descriptor instead.
+func (*RetiredPool) Descriptor() ([]byte, []int) {
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RetiredPool) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *RetiredPool) GetHold() int64 {
+	if x != nil {
+		return x.Hold
+	}
+	return 0
+}
+
+func (x *RetiredPool) GetExpiry() int64 {
+	if x != nil {
+		return x.Expiry
+	}
+	return 0
+}
+
 type Closure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -566,7 +635,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[5]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +647,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[5]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +660,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{5}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Closure) GetKind() uint32 {
@@ -647,7 +716,7 @@ type PoolTotal struct {
 
 func (x *PoolTotal) Reset() {
 	*x = PoolTotal{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[6]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +728,7 @@ func (x *PoolTotal) String() string {
 func (*PoolTotal) ProtoMessage() {}
 
 func (x *PoolTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[6]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +741,7 @@ func (x *PoolTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolTotal.ProtoReflect.Descriptor instead.
 func (*PoolTotal) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PoolTotal) GetPool() string {
@@ -707,7 +776,7 @@ type Onset struct {
 
 func (x *Onset) Reset() {
 	*x = Onset{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[7]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +788,7 @@ func (x *Onset) String() string {
 func (*Onset) ProtoMessage() {}
 
 func (x *Onset) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[7]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +801,7 @@ func (x *Onset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Onset.ProtoReflect.Descriptor instead.
 func (*Onset) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Onset) GetPool() string {
@@ -766,7 +835,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[8]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +847,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[8]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +860,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revoke) GetAdd() []string {
@@ -818,7 +887,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[9]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +899,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[9]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +912,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Revoked) GetVersion() uint64 {
@@ -871,7 +940,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[10]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +952,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[10]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +965,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Session) GetCluster() uint64 {
@@ -930,7 +999,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[11]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1011,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[11]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1024,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cursor) GetCluster() uint64 {
@@ -982,7 +1051,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[12]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1063,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[12]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1076,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stamp) GetEra() uint64 {
@@ -1046,7 +1115,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[13]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1127,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[13]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1140,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *End) GetReason() uint32 {
@@ -1187,7 +1256,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[14]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1268,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[14]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1281,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Change) GetEpoch() uint64 {
@@ -1267,7 +1336,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[15]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1348,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[15]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1361,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ended) GetId() string {
@@ -1322,7 +1391,7 @@ type Square struct {
 
 func (x *Square) Reset() {
 	*x = Square{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[16]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1403,7 @@ func (x *Square) String() string {
 func (*Square) ProtoMessage() {}
 
 func (x *Square) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[16]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1416,7 @@ func (x *Square) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Square.ProtoReflect.Descriptor instead.
 func (*Square) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Square) GetEpoch() uint64 {
@@ -1398,7 +1467,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[17]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1479,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[17]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1492,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Attach) GetNode() string {
@@ -1507,7 +1576,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[18]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1588,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[18]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1601,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Open) GetPool() string {
@@ -1569,7 +1638,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[19]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1650,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[19]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1663,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stop) GetId() string {
@@ -1642,7 +1711,7 @@ type Allocate struct {
 
 func (x *Allocate) Reset() {
 	*x = Allocate{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[20]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1723,7 @@ func (x *Allocate) String() string {
 func (*Allocate) ProtoMessage() {}
 
 func (x *Allocate) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[20]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1736,7 @@ func (x *Allocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocate.ProtoReflect.Descriptor instead.
 func (*Allocate) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Allocate) GetId() string {
@@ -1747,7 +1816,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[21]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1828,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[21]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1841,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Heartbeat) GetSession() *Session {
@@ -1828,7 +1897,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[22]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1909,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[22]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1922,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tick) GetHeartbeats() []*Heartbeat {
@@ -1929,7 +1998,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2010,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2023,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Store) GetFolder() []byte {
@@ -1994,7 +2063,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2075,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2088,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetVerdict() uint32 {
@@ -2147,7 +2216,7 @@ type PoolStatus struct {
 
 func (x *PoolStatus) Reset() {
 	*x = PoolStatus{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2228,7 @@ func (x *PoolStatus) String() string {
 func (*PoolStatus) ProtoMessage() {}
 
 func (x *PoolStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2241,7 @@ func (x *PoolStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolStatus.ProtoReflect.Descriptor instead.
 func (*PoolStatus) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PoolStatus) GetName() string {
@@ -2263,7 +2332,7 @@ type Squared struct {
 
 func (x *Squared) Reset() {
 	*x = Squared{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2344,7 @@ func (x *Squared) String() string {
 func (*Squared) ProtoMessage() {}
 
 func (x *Squared) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2357,7 @@ func (x *Squared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squared.ProtoReflect.Descriptor instead.
 func (*Squared) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Squared) GetVerdict() uint32 {
@@ -2322,7 +2391,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2403,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2416,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Guest) GetId() string {
@@ -2378,7 +2447,7 @@ type Attached struct {
 
 func (x *Attached) Reset() {
 	*x = Attached{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2459,7 @@ func (x *Attached) String() string {
 func (*Attached) ProtoMessage() {}
 
 func (x *Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2472,7 @@ func (x *Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attached.ProtoReflect.Descriptor instead.
 func (*Attached) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Attached) GetVerdict() uint32 {
@@ -2451,7 +2520,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2532,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2545,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Opened) GetVerdict() uint32 {
@@ -2507,7 +2576,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2588,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2601,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Found) GetVerdict() uint32 {
@@ -2590,7 +2659,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2671,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2684,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Mail) GetSeq() uint64 {
@@ -2660,7 +2729,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2741,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2754,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Peer) GetAddress() *Address {
@@ -2749,7 +2818,7 @@ type Ticked struct {
 
 func (x *Ticked) Reset() {
 	*x = Ticked{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[33]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2830,7 @@ func (x *Ticked) String() string {
 func (*Ticked) ProtoMessage() {}
 
 func (x *Ticked) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[33]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2843,7 @@ func (x *Ticked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticked.ProtoReflect.Descriptor instead.
 func (*Ticked) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Ticked) GetMail() []*Mail {
@@ -2895,7 +2964,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\bregistry\x18\x1e \x01(\v2 .sublet.authority.v1.SyncRequestR\bregistry\"7\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xe1\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x9a\x03\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12#\n" +
@@ -2909,7 +2978,12 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"checkPools\x12\x1a\n" +
 	"\bmigrated\x18\n" +
 	" \x01(\bR\bmigrated\x12\x14\n" +
-	"\x05nonce\x18\v \x01(\x06R\x05nonce\"\x99\x01\n" +
+	"\x05nonce\x18\v \x01(\x06R\x05nonce\x127\n" +
+	"\aretired\x18\f \x03(\v2\x1d.sublet.ledger.v1.RetiredPoolR\aretired\"M\n" +
+	"\vRetiredPool\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
+	"\x04hold\x18\x02 \x01(\x03R\x04hold\x12\x16\n" +
+	"\x06expiry\x18\x03 \x01(\x03R\x06expiry\"\x99\x01\n" +
 	"\aClosure\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -3122,99 +3196,101 @@ func file_sublet_ledger_v1_entry_proto_rawDescGZIP() []byte {
 	return file_sublet_ledger_v1_entry_proto_rawDescData
 }
 
-var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_sublet_ledger_v1_entry_proto_goTypes = []any{
 	(*Entry)(nil),           // 0: sublet.ledger.v1.Entry
 	(*Clock)(nil),           // 1: sublet.ledger.v1.Clock
 	(*Batch)(nil),           // 2: sublet.ledger.v1.Batch
 	(*Address)(nil),         // 3: sublet.ledger.v1.Address
 	(*Policy)(nil),          // 4: sublet.ledger.v1.Policy
-	(*Closure)(nil),         // 5: sublet.ledger.v1.Closure
-	(*PoolTotal)(nil),       // 6: sublet.ledger.v1.PoolTotal
-	(*Onset)(nil),           // 7: sublet.ledger.v1.Onset
-	(*Revoke)(nil),          // 8: sublet.ledger.v1.Revoke
-	(*Revoked)(nil),         // 9: sublet.ledger.v1.Revoked
-	(*Session)(nil),         // 10: sublet.ledger.v1.Session
-	(*Cursor)(nil),          // 11: sublet.ledger.v1.Cursor
-	(*Stamp)(nil),           // 12: sublet.ledger.v1.Stamp
-	(*End)(nil),             // 13: sublet.ledger.v1.End
-	(*Change)(nil),          // 14: sublet.ledger.v1.Change
-	(*Ended)(nil),           // 15: sublet.ledger.v1.Ended
-	(*Square)(nil),          // 16: sublet.ledger.v1.Square
-	(*Attach)(nil),          // 17: sublet.ledger.v1.Attach
-	(*Open)(nil),            // 18: sublet.ledger.v1.Open
-	(*Stop)(nil),            // 19: sublet.ledger.v1.Stop
-	(*Allocate)(nil),        // 20: sublet.ledger.v1.Allocate
-	(*Heartbeat)(nil),       // 21: sublet.ledger.v1.Heartbeat
-	(*Tick)(nil),            // 22: sublet.ledger.v1.Tick
-	(*Store)(nil),           // 23: sublet.ledger.v1.Store
-	(*Result)(nil),          // 24: sublet.ledger.v1.Result
-	(*PoolStatus)(nil),      // 25: sublet.ledger.v1.PoolStatus
-	(*Squared)(nil),         // 26: sublet.ledger.v1.Squared
-	(*Guest)(nil),           // 27: sublet.ledger.v1.Guest
-	(*Attached)(nil),        // 28: sublet.ledger.v1.Attached
-	(*Opened)(nil),          // 29: sublet.ledger.v1.Opened
-	(*Found)(nil),           // 30: sublet.ledger.v1.Found
-	(*Mail)(nil),            // 31: sublet.ledger.v1.Mail
-	(*Peer)(nil),            // 32: sublet.ledger.v1.Peer
-	(*Ticked)(nil),          // 33: sublet.ledger.v1.Ticked
-	(*v1.SyncRequest)(nil),  // 34: sublet.authority.v1.SyncRequest
-	(*v1.SyncResponse)(nil), // 35: sublet.authority.v1.SyncResponse
+	(*RetiredPool)(nil),     // 5: sublet.ledger.v1.RetiredPool
+	(*Closure)(nil),         // 6: sublet.ledger.v1.Closure
+	(*PoolTotal)(nil),       // 7: sublet.ledger.v1.PoolTotal
+	(*Onset)(nil),           // 8: sublet.ledger.v1.Onset
+	(*Revoke)(nil),          // 9: sublet.ledger.v1.Revoke
+	(*Revoked)(nil),         // 10: sublet.ledger.v1.Revoked
+	(*Session)(nil),         // 11: sublet.ledger.v1.Session
+	(*Cursor)(nil),          // 12: sublet.ledger.v1.Cursor
+	(*Stamp)(nil),           // 13: sublet.ledger.v1.Stamp
+	(*End)(nil),             // 14: sublet.ledger.v1.End
+	(*Change)(nil),          // 15: sublet.ledger.v1.Change
+	(*Ended)(nil),           // 16: sublet.ledger.v1.Ended
+	(*Square)(nil),          // 17: sublet.ledger.v1.Square
+	(*Attach)(nil),          // 18: sublet.ledger.v1.Attach
+	(*Open)(nil),            // 19: sublet.ledger.v1.Open
+	(*Stop)(nil),            // 20: sublet.ledger.v1.Stop
+	(*Allocate)(nil),        // 21: sublet.ledger.v1.Allocate
+	(*Heartbeat)(nil),       // 22: sublet.ledger.v1.Heartbeat
+	(*Tick)(nil),            // 23: sublet.ledger.v1.Tick
+	(*Store)(nil),           // 24: sublet.ledger.v1.Store
+	(*Result)(nil),          // 25: sublet.ledger.v1.Result
+	(*PoolStatus)(nil),      // 26: sublet.ledger.v1.PoolStatus
+	(*Squared)(nil),         // 27: sublet.ledger.v1.Squared
+	(*Guest)(nil),           // 28: sublet.ledger.v1.Guest
+	(*Attached)(nil),        // 29: sublet.ledger.v1.Attached
+	(*Opened)(nil),          // 30: sublet.ledger.v1.Opened
+	(*Found)(nil),           // 31: sublet.ledger.v1.Found
+	(*Mail)(nil),            // 32: sublet.ledger.v1.Mail
+	(*Peer)(nil),            // 33: sublet.ledger.v1.Peer
+	(*Ticked)(nil),          // 34: sublet.ledger.v1.Ticked
+	(*v1.SyncRequest)(nil),  // 35: sublet.authority.v1.SyncRequest
+	(*v1.SyncResponse)(nil), // 36: sublet.authority.v1.SyncResponse
 }
 var file_sublet_ledger_v1_entry_proto_depIdxs = []int32{
 	1,  // 0: sublet.ledger.v1.Entry.clock:type_name -> sublet.ledger.v1.Clock
 	2,  // 1: sublet.ledger.v1.Entry.batch:type_name -> sublet.ledger.v1.Batch
 	3,  // 2: sublet.ledger.v1.Batch.join:type_name -> sublet.ledger.v1.Address
 	4,  // 3: sublet.ledger.v1.Batch.set_policy:type_name -> sublet.ledger.v1.Policy
-	8,  // 4: sublet.ledger.v1.Batch.revoke:type_name -> sublet.ledger.v1.Revoke
-	14, // 5: sublet.ledger.v1.Batch.changes:type_name -> sublet.ledger.v1.Change
-	16, // 6: sublet.ledger.v1.Batch.squares:type_name -> sublet.ledger.v1.Square
-	17, // 7: sublet.ledger.v1.Batch.attaches:type_name -> sublet.ledger.v1.Attach
-	18, // 8: sublet.ledger.v1.Batch.opens:type_name -> sublet.ledger.v1.Open
-	19, // 9: sublet.ledger.v1.Batch.stops:type_name -> sublet.ledger.v1.Stop
-	20, // 10: sublet.ledger.v1.Batch.allocates:type_name -> sublet.ledger.v1.Allocate
-	22, // 11: sublet.ledger.v1.Batch.tick:type_name -> sublet.ledger.v1.Tick
-	10, // 12: sublet.ledger.v1.Batch.sessions:type_name -> sublet.ledger.v1.Session
-	5,  // 13: sublet.ledger.v1.Batch.close:type_name -> sublet.ledger.v1.Closure
-	5,  // 14: sublet.ledger.v1.Batch.lift:type_name -> sublet.ledger.v1.Closure
-	12, // 15: sublet.ledger.v1.Batch.seen:type_name -> sublet.ledger.v1.Stamp
-	12, // 16: sublet.ledger.v1.Batch.overheard:type_name -> sublet.ledger.v1.Stamp
-	34, // 17: sublet.ledger.v1.Batch.registry:type_name -> sublet.authority.v1.SyncRequest
-	7,  // 18: sublet.ledger.v1.Policy.onsets:type_name -> sublet.ledger.v1.Onset
-	6,  // 19: sublet.ledger.v1.Policy.totals:type_name -> sublet.ledger.v1.PoolTotal
-	13, // 20: sublet.ledger.v1.Change.end:type_name -> sublet.ledger.v1.End
-	13, // 21: sublet.ledger.v1.Ended.end:type_name -> sublet.ledger.v1.End
-	15, // 22: sublet.ledger.v1.Square.ends:type_name -> sublet.ledger.v1.Ended
-	11, // 23: sublet.ledger.v1.Stop.cursor:type_name -> sublet.ledger.v1.Cursor
-	11, // 24: sublet.ledger.v1.Allocate.cursor:type_name -> sublet.ledger.v1.Cursor
-	10, // 25: sublet.ledger.v1.Heartbeat.session:type_name -> sublet.ledger.v1.Session
-	12, // 26: sublet.ledger.v1.Heartbeat.echo:type_name -> sublet.ledger.v1.Stamp
-	11, // 27: sublet.ledger.v1.Heartbeat.confirm:type_name -> sublet.ledger.v1.Cursor
-	12, // 28: sublet.ledger.v1.Heartbeat.heard:type_name -> sublet.ledger.v1.Stamp
-	21, // 29: sublet.ledger.v1.Tick.heartbeats:type_name -> sublet.ledger.v1.Heartbeat
-	23, // 30: sublet.ledger.v1.Tick.store:type_name -> sublet.ledger.v1.Store
-	12, // 31: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
-	25, // 32: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
-	26, // 33: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
-	28, // 34: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
-	29, // 35: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
-	30, // 36: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
-	30, // 37: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
-	33, // 38: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
-	35, // 39: sublet.ledger.v1.Result.registry:type_name -> sublet.authority.v1.SyncResponse
-	27, // 40: sublet.ledger.v1.Squared.guests:type_name -> sublet.ledger.v1.Guest
-	3,  // 41: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
-	31, // 42: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
-	32, // 43: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
-	4,  // 44: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
-	9,  // 45: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
-	5,  // 46: sublet.ledger.v1.Ticked.closures:type_name -> sublet.ledger.v1.Closure
-	23, // 47: sublet.ledger.v1.Ticked.stores:type_name -> sublet.ledger.v1.Store
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	9,  // 4: sublet.ledger.v1.Batch.revoke:type_name -> sublet.ledger.v1.Revoke
+	15, // 5: sublet.ledger.v1.Batch.changes:type_name -> sublet.ledger.v1.Change
+	17, // 6: sublet.ledger.v1.Batch.squares:type_name -> sublet.ledger.v1.Square
+	18, // 7: sublet.ledger.v1.Batch.attaches:type_name -> sublet.ledger.v1.Attach
+	19, // 8: sublet.ledger.v1.Batch.opens:type_name -> sublet.ledger.v1.Open
+	20, // 9: sublet.ledger.v1.Batch.stops:type_name -> sublet.ledger.v1.Stop
+	21, // 10: sublet.ledger.v1.Batch.allocates:type_name -> sublet.ledger.v1.Allocate
+	23, // 11: sublet.ledger.v1.Batch.tick:type_name -> sublet.ledger.v1.Tick
+	11, // 12: sublet.ledger.v1.Batch.sessions:type_name -> sublet.ledger.v1.Session
+	6,  // 13: sublet.ledger.v1.Batch.close:type_name -> sublet.ledger.v1.Closure
+	6,  // 14: sublet.ledger.v1.Batch.lift:type_name -> sublet.ledger.v1.Closure
+	13, // 15: sublet.ledger.v1.Batch.seen:type_name -> sublet.ledger.v1.Stamp
+	13, // 16: sublet.ledger.v1.Batch.overheard:type_name -> sublet.ledger.v1.Stamp
+	35, // 17: sublet.ledger.v1.Batch.registry:type_name -> sublet.authority.v1.SyncRequest
+	8,  // 18: sublet.ledger.v1.Policy.onsets:type_name -> sublet.ledger.v1.Onset
+	7,  // 19: sublet.ledger.v1.Policy.totals:type_name -> sublet.ledger.v1.PoolTotal
+	5,  // 20: sublet.ledger.v1.Policy.retired:type_name -> sublet.ledger.v1.RetiredPool
+	14, // 21: sublet.ledger.v1.Change.end:type_name -> sublet.ledger.v1.End
+	14, // 22: sublet.ledger.v1.Ended.end:type_name -> sublet.ledger.v1.End
+	16, // 23: sublet.ledger.v1.Square.ends:type_name -> sublet.ledger.v1.Ended
+	12, // 24: sublet.ledger.v1.Stop.cursor:type_name -> sublet.ledger.v1.Cursor
+	12, // 25: sublet.ledger.v1.Allocate.cursor:type_name -> sublet.ledger.v1.Cursor
+	11, // 26: sublet.ledger.v1.Heartbeat.session:type_name -> sublet.ledger.v1.Session
+	13, // 27: sublet.ledger.v1.Heartbeat.echo:type_name -> sublet.ledger.v1.Stamp
+	12, // 28: sublet.ledger.v1.Heartbeat.confirm:type_name -> sublet.ledger.v1.Cursor
+	13, // 29: sublet.ledger.v1.Heartbeat.heard:type_name -> sublet.ledger.v1.Stamp
+	22, // 30: sublet.ledger.v1.Tick.heartbeats:type_name -> sublet.ledger.v1.Heartbeat
+	24, // 31: sublet.ledger.v1.Tick.store:type_name -> sublet.ledger.v1.Store
+	13, // 32: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
+	26, // 33: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
+	27, // 34: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
+	29, // 35: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
+	30, // 36: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
+	31, // 37: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
+	31, // 38: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
+	34, // 39: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
+	36, // 40: sublet.ledger.v1.Result.registry:type_name -> sublet.authority.v1.SyncResponse
+	28, // 41: sublet.ledger.v1.Squared.guests:type_name -> sublet.ledger.v1.Guest
+	3,  // 42: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
+	32, // 43: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
+	33, // 44: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
+	4,  // 45: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
+	10, // 46: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
+	6,  // 47: sublet.ledger.v1.Ticked.closures:type_name -> sublet.ledger.v1.Closure
+	24, // 48: sublet.ledger.v1.Ticked.stores:type_name -> sublet.ledger.v1.Store
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_entry_proto_init() }
@@ -3228,7 +3304,7 @@ func file_sublet_ledger_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_ledger_v1_entry_proto_rawDesc), len(file_sublet_ledger_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1697,6 +1697,7 @@ type Due struct {
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	WithinNanos   int64                  `protobuf:"varint,2,opt,name=within_nanos,json=withinNanos,proto3" json:"within_nanos,omitempty"`
 	Reason        v1.Reason              `protobuf:"varint,3,opt,name=reason,proto3,enum=sublet.v1.Reason" json:"reason,omitempty"`
+	LastBeatNanos int64                  `protobuf:"varint,4,opt,name=last_beat_nanos,json=lastBeatNanos,proto3" json:"last_beat_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1750,6 +1751,13 @@ func (x *Due) GetReason() v1.Reason {
 		return x.Reason
 	}
 	return v1.Reason(0)
+}
+
+func (x *Due) GetLastBeatNanos() int64 {
+	if x != nil {
+		return x.LastBeatNanos
+	}
+	return 0
 }
 
 type Start struct {
@@ -2537,11 +2545,12 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\apending\x18\x16 \x01(\bR\apending\x12%\n" +
 	"\x0epatience_nanos\x18( \x01(\x03R\rpatienceNanos\x12*\n" +
 	"\x11surge_cpu_percent\x18- \x01(\x03R\x0fsurgeCpuPercent\x12,\n" +
-	"\x12surge_growth_bytes\x18. \x01(\x03R\x10surgeGrowthBytes\"c\n" +
+	"\x12surge_growth_bytes\x18. \x01(\x03R\x10surgeGrowthBytes\"\x8b\x01\n" +
 	"\x03Due\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fwithin_nanos\x18\x02 \x01(\x03R\vwithinNanos\x12)\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\"o\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\x12&\n" +
+	"\x0flast_beat_nanos\x18\x04 \x01(\x03R\rlastBeatNanos\"o\n" +
 	"\x05Start\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\aversion\x18\x02 \x01(\v2\x17.sublet.link.v1.VersionR\aversion\x12#\n" +

@@ -1821,6 +1821,11 @@ func (m *Due) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastBeatNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBeatNanos))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Reason != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reason))
 		i--
@@ -3212,6 +3217,9 @@ func (m *Due) SizeVT() (n int) {
 	}
 	if m.Reason != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Reason))
+	}
+	if m.LastBeatNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBeatNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7805,6 +7813,25 @@ func (m *Due) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Reason |= v1.Reason(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBeatNanos", wireType)
+			}
+			m.LastBeatNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBeatNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

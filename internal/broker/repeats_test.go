@@ -7,7 +7,6 @@ import (
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 )
 
 func TestARepeatedRequestOfAnEndedContainerTakesNoRoomFromTheNext(t *testing.T) {
@@ -36,18 +35,18 @@ func TestARepeatThatComesAfterManyOtherEndsTakesNoRoomFromTheNext(t *testing.T) 
 		w.run(100 * time.Millisecond)
 	}
 	w.ask(n.host, n.request("ended-0"))
-	var broken error
-	if refill := w.allocate(n.host, n.request("refill")); refill.Outcome == api.Refused {
-		broken = fmt.Errorf("the empty node's refill was refused: %v", refill.Refusal)
-	}
-	knownbug.Shows(t, "old-repeat-holds-room", "refused: no_room$", broken)
+	w.allocate(n.host, n.request("refill"))
+	equal(t, "the last start", n.starts[len(n.starts)-1], "refill")
 }
 
-func TestANewIDThatIsTakenForARepeatStartsAtItsSecondTry(t *testing.T) {
+func TestOfRequestsThatComeTogetherOnlyThoseThatFitStart(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))
+	n.offers(cores(1))
 	w.run(time.Second)
-	n.host.byNode["n"].departed.add("new", 1)
-	equal(t, "the first answer", w.allocate(n.host, n.request("new")).Outcome, api.Unknown)
-	n.runs("new")
+	w.ask(n.host, n.request("first"))
+	second, again := w.ask(n.host, n.request("second")), w.allocate(n.host, n.request("second"))
+	refused(t, second, container.NoRoom)
+	refused(t, again, container.NoRoom)
+	ids(t, "starts", n.starts, "first")
 }

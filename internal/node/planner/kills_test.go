@@ -8,7 +8,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/host"
 )
 
@@ -99,10 +98,11 @@ func TestAContainerThatCrawlsFromItsStartIsGoneIn10s(t *testing.T) {
 		}
 		return nil
 	}
-	if err := crawl(time.Minute); err != nil {
-		t.Error(err)
+	for _, age := range []int{0, 1, 2, 3, 4, 5, 60} {
+		if err := crawl(time.Duration(age) * time.Second); err != nil {
+			t.Errorf("%d s after its neighbours: %v", age, err)
+		}
 	}
-	knownbug.Shows(t, "crawler-waits-behind-victims", "^it lives on", crawl(0))
 }
 
 func TestTheMarginCoversAWaitBehindANeighboursLongerRequests(t *testing.T) {

@@ -99,7 +99,8 @@ func (q *squeeze) record(m *second) {
 func (q *squeeze) starved(now mono.Time, k *host.Container, speed float64) bool {
 	const grace, ahead = 8 * time.Second, 1.5
 	age := now.Sub(k.Started)
-	if age < grace || age >= time.Minute-time.Second || speed >= recovering {
+	crawling := age >= grace-3*time.Second && k.Denied > age*4/5 // Its kill may have to wait that long behind another's.
+	if age < grace && !crawling || age >= time.Minute-time.Second || speed >= recovering {
 		return false
 	}
 	if k.Denied < age/4 { // The odometer is all of batch's. One that slept lost nothing by that, and would gain nothing elsewhere.

@@ -73,10 +73,14 @@ func (p *plan) forStarvation(all []reclaim.Demand) []reclaim.Demand {
 	for i := range p.containers {
 		k := &p.containers[i]
 		if within := p.cpuDeadline(p.now, k); within < ahead && k.Phase < host.Dying {
-			all = append(all, reclaim.Demand{Size: only(k.ID), Within: within, Why: func() container.End { return p.forCPU(p.starvedFinding(k)) }})
+			all = append(all, p.forStarved(k, within))
 		}
 	}
 	return all
+}
+
+func (p *plan) forStarved(k *host.Container, within time.Duration) reclaim.Demand {
+	return reclaim.Demand{Size: only(k.ID), Within: within, Notice: p.noticeDue(k), Why: func() container.End { return p.forCPU(p.starvedFinding(k)) }}
 }
 
 // forPatience lets containers whose patience will end together go a little early, one at a time. The services are busy then, and
@@ -92,8 +96,12 @@ func (p *plan) forPatience(all []reclaim.Demand) []reclaim.Demand {
 	soonest := horizon
 	for i := range p.containers {
 		k := &p.containers[i]
-		if within := p.cpuDeadline(p.now, k); within < horizon && k.Phase < host.Dying {
-			count, inTurn = count+1, inTurn+duration(reclaim.PagesOf(k).Cost()/p.idlePace())+2*host.Step
+		turn := func() time.Duration { return duration(reclaim.PagesOf(k).Cost()/p.idlePace()) + 2*host.Step }
+		if p.outOfPatience(k) && p.now.Sub(k.Since) < turn() { // Notices are as far apart as the kills must be.
+			return all
+		}
+		if within := p.cpuDeadline(p.now, k); within < horizon && k.Phase < host.Dying && !warnedForCPU(k) {
+			count, inTurn = count+1, inTurn+turn()
 			if within < soonest {
 				first, soonest = k, within
 			}
@@ -102,7 +110,7 @@ func (p *plan) forPatience(all []reclaim.Demand) []reclaim.Demand {
 	if count < 2 || soonest > inTurn+EvictionInterval || !p.hurts(count) || p.hurts(1) && p.Load.Usual < 1+p.Load.Spare {
 		return all
 	}
-	return append(all, reclaim.Demand{Size: only(first.ID), Within: reclaim.Soon, Why: func() container.End { return p.forCPU(p.starvedFinding(first)) }})
+	return append(all, p.forStarved(first, reclaim.Soon))
 }
 
 // forOverdraft brings the containers' requests within three times the idle cores, in a pool that does not overcommit.
@@ -138,7 +146,7 @@ func (p *plan) forLease(all []reclaim.Demand) []reclaim.Demand {
 func (p *plan) forNotices() []reclaim.Demand {
 	const readings = "the services had no core to spare, so every kill that was near was made at once"
 	all := []reclaim.Demand{{
-		Size: reclaim.Request.If(func(k *host.Container) bool { return k.Phase == host.Warned }), // Its first reason stands.
+		Size: reclaim.Request.If(p.doomed), // Its first reason stands.
 		Why:  func() container.End { return container.End{Reason: container.ReclaimedCPU, Detail: readings} },
 	}}
 	if p.orders.Deadline == Expiring {

@@ -92,7 +92,7 @@ func (p *plan) takeBatch(waiting []reclaim.Victim) {
 	}
 	all := p.victims(p.taken).Batch
 	for i := range p.containers {
-		if k := &p.containers[i]; k.Phase == host.Warned {
+		if k := &p.containers[i]; p.doomed(k) {
 			all = all.With(reclaim.PagesOf(k))
 		}
 	}
@@ -105,7 +105,7 @@ func (p *plan) takeBatch(waiting []reclaim.Victim) {
 	}
 	for _, k := range wanted {
 		more, first := all.With(reclaim.PagesOf(k.Container)), all.Count == 0 && !p.breaker.disturbance.open(p.now)
-		if k.Phase == host.Warned {
+		if p.doomed(k.Container) {
 			p.taken = append(p.taken, k)
 		} else if first || bearable(more, k.For) {
 			all, p.taken = more, append(p.taken, k)

@@ -154,8 +154,8 @@ func TestAContainerWaitsAtHighUntilItRises(t *testing.T) {
 		r.bound(host.ContainerLimits{ID: "a", High: 100 * grant.MiB, Collapse: true})
 		r.await("a", "turns huge meanwhile", func(c host.Container) bool { return c.Collapsed && c.Huge > 64*grant.MiB })
 	}
-	time.Sleep(time.Second / 2)
-	const leak = 12 * grant.MiB // A second: 4 ms of CPU, at 3 GiB/s.
+	time.Sleep(max(time.Second/2, 5*time.Second-time.Since(began))) // It leaks in bursts, of which a second may have several.
+	const leak = 12 * grant.MiB                                     // A second: 4 ms of CPU, at 3 GiB/s.
 	if c := r.get("a"); !c.Paused || c.Memory > at+8*grant.MiB+grant.Bytes(time.Since(began).Seconds()*float64(leak)) || at > 600*grant.MiB {
 		t.Errorf("it was paused at %v, and is now %+v", at, c)
 	}

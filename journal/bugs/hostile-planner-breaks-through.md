@@ -35,6 +35,4 @@ Of 3,234 new hostile surges, two restore late. Both seeds held before these fixe
 
 `TestTheEnvelopeAloneKeepsThePromisesUnderAHostilePlanner` passes since [the rule was rebuilt](../designs/rebuilding-the-memory-rule.md). Other hostile seeds still restore late now and then.
 
-`lucky-readings-overlend`. Since [the keeper's holds were mended](kills-after-the-keepers-hold.md), hostile seeds 52000205 and 52000260 have broken `overlent`: a start took the CPU requests 1% and 5% past 2.5 times the idle cores.
-In the first, the true load stood still while the offer rose by a fifth in under a second, so the margin for noisy readings seems too small. The second was not traced, and no fix was tried.
-`TestARunOfLuckyReadingsDoesNotLetAHostilePlannerOverlend` is expected to fail.
+Two later seeds [overlent on lucky readings](lucky-readings-overlend.md).

@@ -17,7 +17,4 @@ Handing the clock from keeper to agent would have mended the first seed alone: i
 
 **Test.** `TestAServiceThatTheKeeperHeldForLongIsNotHurtByLaterKills`.
 
-## Still open
-
-`keepers-last-kills-join` was the one failure of `sublet search --surges --seed 54000000 --count 300`: 2.8 s, in seed 54000218. Beside a load of 97%, the keeper killed nine containers, and 1.1 s later the rest, since its agent had been dead for 15 s.
-No fix was tried. `TestTheKeepersLastTwoBatchesOfKillsDoNotJoin` is expected to fail.
+The same search later found that [the keeper's last kills could join](keepers-last-kills-join.md).

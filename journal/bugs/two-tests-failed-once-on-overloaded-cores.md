@@ -12,3 +12,10 @@ The likely cause is `pause-leaks`. A paused container runs for a whole tick of 4
 
 **`TestTheKeeperGivesMemoryBackWhileTheAgentIsFrozen`** passed 7 times in the guest with cgroup v2, six of them with its 4 CPUs on 2 cores. It has failed there before for `sudden-growth-kills-too-many`:
 a step of the service's that is timed over a short span passes for a fast rise. That is a guess.
+
+## Later
+
+The second was [a fault of the keeper's](keeper-kills-for-one-step-of-growth.md).
+
+The first judged a rate of 12 MiB/s over a second, in which the pause's own rule allows 16 MiB and two bursts. It now watches for at least 5 s, with the same rate and the same slack.
+That allows under 14 MiB for each second, where it allowed 20 or more.

@@ -107,6 +107,7 @@ func TestARunOfLuckyReadingsDoesNotLetAHostilePlannerOverlend(t *testing.T) {
 }
 
 func TestTheKeepersLastTwoBatchesOfKillsDoNotJoin(t *testing.T) {
-	_, err := DrawSurge(54000218).Run(t.Context(), Options{})
-	knownbug.Shows(t, "keepers-last-kills-join", `^restore on spikes-3 at 176\.`, err)
+	if _, err := DrawSurge(54000218).Run(t.Context(), Options{}); err != nil {
+		t.Error(err)
+	}
 }

@@ -18,9 +18,6 @@ import (
 // takes over, so it then knows how fast the services grow.
 const lateAfter = envelope.Patience - host.Step - host.Step/5
 
-// batchShare is the part of the services' budget that one batch of kills may plan to cost.
-const batchShare = 0.8
-
 // Core is the keeper's decisions.
 type Core struct {
 	host      host.Enforcer
@@ -29,6 +26,9 @@ type Core struct {
 	killedAt  mono.Time // When the last container that it saw began to die.
 	alertAt   mono.Time // When it began to watch the machine. Zero while the agent has beaten since.
 	guardedAt mono.Time // When it last stood in for a silent agent.
+	slowdown  slowdown
+	growing   bool      // It has killed for the services' growth, and not yet for more of it.
+	forcedAt  mono.Time // When it last did.
 	inCharge  bool
 	crowding  bool      // The present victims are, or have been, so many that the services could need their cores.
 	workedAt  mono.Time // When the agent, or the keeper in its place, last had the machine in hand.
@@ -104,6 +104,7 @@ func (c *Core) guard(containers []host.Container, w *host.Watch, silent bool) er
 	if unread == nil {
 		c.node.Read(&c.sample, containers, reclaim.AnySurge)
 		c.kill(containers, w, silent)
+		c.noteDeaths(c.host.Containers(), w)
 		c.limit(c.host.Containers(), w, silent, &limits)
 	}
 	if err := c.host.Enforce(limits); err != nil {
@@ -112,10 +113,9 @@ func (c *Core) guard(containers []host.Container, w *host.Watch, silent bool) er
 	return unread
 }
 
-// kill meets the demands that can't wait for the agent. The keeper does not measure the services' CPU, so it takes every kill
-// to slow them, and makes all that it may have to at once.
+// kill meets the demands that can't wait for the agent. It also makes the kills that would otherwise follow those too soon.
 func (c *Core) kill(containers []host.Container, w *host.Watch, silent bool) {
-	n, now := &c.node, c.sample.At
+	n := &c.node
 	if !silent && !n.Urgent() { // It only stands in until the agent answers a wake-up.
 		return
 	}
@@ -130,21 +130,17 @@ func (c *Core) kill(containers []host.Container, w *host.Watch, silent bool) {
 	if n.Holding {
 		demands = n.Excesses(demands, n.Idle)
 	}
-	// All of batch must be gone by the end of the hold, and the services can bear only one budget at a time.
-	later := float64(max(0, c.left(now, w))/envelope.EvictionInterval + 1) // The batches that can follow this one.
-	if silent && later <= 2 && n.Cost > later*batchShare*n.Budget && now.Sub(c.killedAt) >= envelope.EvictionInterval {
-		demands = append(demands, n.ForEmptying(max(later*batchShare*n.Budget, n.Cost*later/(later+1))))
-	}
 	victims := reclaim.Choose(nil, containers, demands)
-	if len(victims) > 0 && (n.Holding || silent && victims[0].For.Due() && c.crowded(float64(len(victims)))) {
-		more := n.ForGrowth(envelope.EvictionInterval)
-		if n.Holding {
-			more = n.ForAnySurge()
-		}
-		victims = reclaim.Choose(victims, containers, []reclaim.Demand{more})
+	if n.Holding && len(victims) > 0 {
+		victims = reclaim.Choose(victims, containers, []reclaim.Demand{n.ForAnySurge()})
+	} else if silent {
+		victims = c.withGrowth(victims, containers, w)
 	}
 	if n.Holding && c.mustEmpty(victims, w) {
 		victims = reclaim.Choose(victims, containers, []reclaim.Demand{n.ForHeldStart()})
+	}
+	if silent && (!n.Holding || len(victims) == 0) {
+		victims = c.withEmptying(victims, containers, w)
 	}
 	for _, k := range victims {
 		why := k.End()
@@ -178,7 +174,6 @@ func (c *Core) limit(containers []host.Container, w *host.Watch, silent bool, l 
 		switch k := &containers[i]; {
 		case k.Phase == host.Dying:
 			dying, overdue = dying.With(reclaim.PagesOf(k)), overdue || now.Sub(k.Since) > reclaim.Restore
-			c.killedAt = max(c.killedAt, k.Since)
 		case k.Phase < host.Dying:
 			l.Containers = append(l.Containers, host.ContainerLimits{ID: k.ID, High: max(envelope.LeastHigh, k.Memory)})
 		}

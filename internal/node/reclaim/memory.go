@@ -28,6 +28,7 @@ type Memory struct {
 	overGrowth       float64     // and its part of Growth.
 	timed, timedOver grant.Bytes // What running and over were at timedAt.
 	timedAt          mono.Time
+	rise             rise
 	others           others
 	dying            grant.Bytes // Held by dying containers.
 	flowedAt         mono.Time   // When that last fell.
@@ -81,6 +82,7 @@ func (m *Memory) DescribeUse() string {
 // Resume says what everything but batch held at an earlier time, so that the first Look knows the growth.
 func (m *Memory) Resume(at mono.Time, used grant.Bytes) {
 	m.timedAt, m.timed, m.timedOver, m.others = at, used, 0, others{}
+	m.rise = rise{newer: mark{at, used}}
 }
 
 func (m *Memory) read(s *host.Sample, containers []host.Container) {
@@ -130,6 +132,9 @@ func (m *Memory) timeGrowth(s *host.Sample) {
 	if rate := max(0, float64(grown-doubted)/span.Seconds()); m.timedAt != 0 && (rate > m.Growth || !m.Stalled()) {
 		m.Growth, m.overGrowth = rate, max(0, float64(m.over-m.timedOver-doubted)/span.Seconds())
 	}
+	if m.rise.read(now, m.running); m.Stalled() {
+		m.rise.pace = m.Growth
+	}
 	m.timedAt, m.timed, m.timedOver = now, m.running, m.over
 }
 
@@ -156,6 +161,11 @@ func (o *others) doubted(s *host.Sample, span time.Duration) grant.Bytes {
 // are passing them already.
 func (m *Memory) Grown(span time.Duration) grant.Bytes {
 	return grant.Bytes(min(m.Growth*span.Seconds(), float64(m.Wanted)+m.overGrowth*min(span, 2*host.Step).Seconds()))
+}
+
+// expected is Grown for kills that a later reading could still make. Those go by no more than the pace of a whole step.
+func (m *Memory) expected(span time.Duration) grant.Bytes {
+	return grant.Bytes(min(float64(m.Grown(span)), m.rise.pace*span.Seconds()))
 }
 
 // Stalled reports whether the services are out of memory, or as good as.

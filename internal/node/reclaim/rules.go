@@ -96,9 +96,9 @@ func (n *Node) forRequests() []Demand {
 	return []Demand{quick, all}
 }
 
-// ForGrowth makes room for what the services will take in so long, at their present pace.
+// ForGrowth makes room for what the services will take in so long, at the pace that they have kept up.
 func (n *Node) ForGrowth(ahead time.Duration) Demand {
-	keep := n.Idle - n.Grown(ahead) - Total(n.containers, requested.If(n.stuck)).Memory
+	keep := n.Idle - n.expected(ahead) - Total(n.containers, requested.If(n.stuck)).Memory
 	return Demand{Size: requested, Only: n.Exposed, Keep: bytes(keep), Why: n.whyNeeded}
 }
 
@@ -197,6 +197,13 @@ func (n *Node) ForEmptying(most float64) Demand {
 func (n *Node) ForHeldStart() Demand {
 	return Demand{Size: requested, Why: func() container.End {
 		return because("a service was waiting to start, and could be let go sooner with no batch left; services may claim all but %v", n.Unrequested)
+	}}
+}
+
+// ForLastBatch leaves nothing, where all must go before the services could rest from other kills.
+func (n *Node) ForLastBatch() Demand {
+	return Demand{Size: requested, Why: func() container.End {
+		return because("%s; the grant was about to lapse, and two batches of kills would have slowed them for too long", n.DescribeUse())
 	}}
 }
 

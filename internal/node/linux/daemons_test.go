@@ -132,6 +132,7 @@ s.listen()
 		"feeding":    {"setsid sh -c 'while sleep 1; do echo row; done' 2>/dev/null | sort >out &", "out", "sort", stillOpen},
 		"appending":  {": >out; " + daemon("while sleep 0.2; do echo row >>out; done"), "out", "sh", stillOpen},
 		"sorted":     {"(/usr/bin/python3 -c '" + listens + "while True: print(1, flush=True); time.sleep(1)' | sort; :) &", "", "python3", stillOpen},
+		"enclosed":   {"({ echo 1; exec /usr/bin/python3 -c '" + listens + "s.accept()'; } | (sort >rows; cat rows); :) &", "", "python3", 0},
 		"teed":       {logs + "tee log >&2 &", "", "python3", 0},
 		"prefixed":   {": >out; " + logs + "sed s/^/db/ >log &", "out", "python3", 0},
 		"mixed":      {logs + "sed s/^/db/ >log &", "", "python3", 0},
@@ -186,8 +187,13 @@ s.listen()
 	}
 	r.expectEnd("failed", container.Exited, 42)
 	r.expectEnd("entered", container.Exited, 0)
-	if _, got := r.output("filter"); got != "a\nb\n" {
-		t.Errorf("the filter behind an idle leftover gave %q", got)
+	for id, want := range map[container.ID]string{"filter": "a\nb\n", "enclosed": "1\n"} {
+		if _, ran := stories[id]; !ran {
+			continue
+		}
+		if _, got := r.output(id); got != want {
+			t.Errorf("%s: the filter behind an idle leftover gave %q", id, got)
+		}
 	}
 }
 

@@ -22,16 +22,21 @@ func BytesRead(pid int) (uint64, error) {
 
 // OnlyAwaited reports whether each of a member's ancestors, up to its family's eldest, is known to be waiting for a child.
 func (f Family) OnlyAwaited(member, eldest int) bool {
+	line := f.Lineage(member)
+	return line[len(line)-1] == eldest && !slices.ContainsFunc(line[1:], func(pid int) bool { return !AwaitsChild(pid) })
+}
+
+// Lineage returns a member, and then its ancestors in the family.
+func (f Family) Lineage(member int) []int {
+	line := []int{member}
 	for range f.PIDs {
-		if member == eldest {
-			return true
-		}
-		s, err := readStat(member)
-		if member = s.parent; err != nil || !AwaitsChild(member) {
+		s, err := readStat(line[len(line)-1])
+		if err != nil || !slices.Contains(f.PIDs, s.parent) {
 			break
 		}
+		line = append(line, s.parent)
 	}
-	return false
+	return line
 }
 
 // MayHoldBesidesStderr reports whether a process may have a file open as anything but its standard error. It calls pace before each file.

@@ -76,7 +76,7 @@ func (l *leftoverLooker) idle() (pids []int) {
 		case f.CPU-l.halfway.families[eldest].CPU > idleCPU:
 			return nil
 		case l.onlyStandsBy(eldest, f):
-			pids = append(pids, f.PIDs...)
+			pids = append(pids, l.withoutFilters(eldest, f)...)
 		case slices.ContainsFunc(f.Childless, func(pid int) bool { return !proc.AwaitsPipe(pid) }):
 			return nil
 		}
@@ -86,6 +86,24 @@ func (l *leftoverLooker) idle() (pids []int) {
 		return nil
 	}
 	return pids
+}
+
+// withoutFilters leaves out those that share a shell with their server, as in `(server | sort) &`, since they may hold output.
+func (l *leftoverLooker) withoutFilters(eldest int, f proc.Family) (pids []int) {
+	if !l.isServer(eldest, f) {
+		return f.PIDs
+	}
+	for _, pid := range f.PIDs {
+		isFilter := proc.AwaitsPipe(pid) && f.OnlyAwaited(pid, eldest)
+		if slices.Contains(f.Childless, pid) && !isFilter || proc.Listens(pid, l.pay) != proc.Deaf {
+			pids = append(pids, f.Lineage(pid)...)
+		}
+	}
+	if !slices.ContainsFunc(f.PIDs, func(pid int) bool { return !slices.Contains(pids, pid) && l.mayWriteResult(pid) }) {
+		return f.PIDs
+	}
+	slices.Sort(pids)
+	return slices.Compact(pids)
 }
 
 // mayPipeResult reports whether a family gives reason to take what passes through the leftovers' pipes for more than a server's log.

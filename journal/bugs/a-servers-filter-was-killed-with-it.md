@@ -1,0 +1,14 @@
+# A leftover server's filter was killed with the output that it held
+
+**Found by** the independent test of the node, with no fault.
+
+**How it showed.** `serve() { server | grep result; }; serve & client` exited 0 with no output, though the server had flushed its lines before the command ended. Outside a function, the same pipeline gave them all.
+
+**Cause.** The subshell makes the server and its filter one family, and an idle family was killed at one stroke. The filter never saw the end of its input.
+
+**Fix.** Where a filter of a server's family may write to a result, the first kill spares the filters, and the shells that wait only for them. They then have the second wait, as other filters do. A process that reads a pipe
+beneath the server itself, such as a pool's worker, is not spared: it would never end, and so would fail the task.
+
+My first try asked only whether the filter itself could write to a result. The test caught that, with `(sort >rows; cat rows)`.
+
+**Test.** The story `enclosed` of `TestALeftoverThatIsKilledFailsItsTaskUnlessItWasIdle`.

@@ -7,6 +7,7 @@
 - [Reading a running task's output did not return](a-busy-log-never-ended.md)
 - [A busy thread hid behind idle ones](a-busy-thread-hid-behind-idle-ones.md)
 - [A call had two copies of the script's globals, and its result rewrote the caller's class](a-call-had-two-copies-of-its-globals.md)
+- [A call to a node outlived its link](a-call-to-a-node-outlived-its-link.md)
 - [With `network: host`, an outgoing call took a task's port](a-call-took-a-host-tasks-port.md)
 - [A cancel was lost beside a retry](a-cancel-was-lost-beside-a-retry.md)
 - [A carriage return split a line of `--tasks`](a-carriage-return-split-a-task.md)
@@ -19,6 +20,7 @@
 - [A conflict crashed a later session](a-conflict-crashed-a-later-session.md)
 - [A pod ran twice when its start was tried again at a broker of another release](a-conflict-was-taken-for-a-refusal.md)
 - [A cut-off broker lifted a team's quota](a-cut-off-broker-lifted-a-quota.md)
+- [A cut only delayed a test's appends](a-cut-only-delayed-a-tests-appends.md)
 - [A scheduler with a damaged log never started again](a-damaged-queue-log-was-not-copied.md)
 - [A Dask query stalled after all workers were killed](a-dask-query-stalls.md)
 - [A deadline fell on a command that had exited](a-deadline-fell-on-a-command-that-had-exited.md)
@@ -38,6 +40,7 @@
 - [A failed task lost the output that had been read](a-failed-task-lost-what-was-read.md)
 - [A task succeeded with zeros for its output after its disk had failed a write](a-failed-write-gave-zeros.md)
 - [A task that filled a disk quickly got its neighbours killed](a-fast-filler-killed-its-neighbours.md)
+- [A fetch saved one output over another](a-fetch-saved-one-output-over-another.md)
 - [In an image, a spec's file was missing, or replaced a checkpoint's](a-file-was-missing-in-an-image.md)
 - [A lent pod that had succeeded was deleted, and ran again](a-finished-pod-was-deleted-after-an-outage.md)
 - [A folder of inputs replaced a restored checkpoint](a-folder-replaced-a-checkpoint.md)
@@ -91,6 +94,7 @@
 - [Adding a submitter to a team gave its older tasks a second copy of that team's quota](a-new-member-doubled-a-quota.md)
 - [A new node killed containers that waited a second for room](a-new-node-killed-newcomers.md)
 - [A node with little free memory never got its reserve back](a-node-never-got-its-reserve-back.md)
+- [A node saved a secret's file in a checkpoint](a-node-saved-a-secrets-file.md)
 - [A node that only said hello was never lost](a-node-that-only-said-hello-was-never-lost.md)
 - [A node with a hung disk went on lending](a-node-with-a-hung-disk-went-on-lending.md)
 - [A node that could not write logs went on taking work](a-node-without-logs-stayed-open.md)
@@ -108,6 +112,7 @@
 - [A race killed sheltered containers](a-race-killed-sheltered-containers.md)
 - [A reclaimed pod that exited with 0 on SIGTERM completed its Job](a-reclaimed-pod-succeeded-on-its-notice.md)
 - [A refusal named no cause](a-refusal-named-no-cause.md)
+- [A refused input fills the quota](a-refused-input-fills-the-quota.md)
 - [A refused pod waited for ever](a-refused-pod-waited-for-ever.md)
 - [`job submit` said that it was refused, and the job was added](a-refused-submission-was-added.md)
 - [An attempt began from nothing when the store's mount went during its wait](a-remount-hid-a-checkpoint.md)
@@ -123,13 +128,16 @@
 - [A reset overtook an acknowledged upload](a-reset-overtook-an-upload.md)
 - [An agent that restarted while its mount was gone dropped a save](a-restart-with-the-mount-gone-dropped-a-save.md)
 - [A pod that its kubelet tried to start again was awaited for ever](a-restarting-pod-was-awaited-for-ever.md)
+- [A restore kept a step of a failed job](a-restore-kept-a-step-of-a-failed-job.md)
 - [A restore misjudged a group's members](a-restore-misjudged-a-groups-members.md)
 - [A restore of the ledger counted old ends as new](a-restore-raised-work-lost.md)
+- [A restore ran a job beside its clean-up](a-restore-ran-a-job-beside-its-clean-up.md)
 - [A restore gives a failed task one more try](a-restore-reruns-a-failed-task.md)
 - [A restore that the ledger could not see raised no alert](a-restore-that-the-ledger-could-not-see.md)
 - [A restored CA trusted the one that was dropped](a-restored-ca-trusted-the-dropped-one.md)
 - [After a restore a node passed for a copy, and its tasks had two containers](a-restored-node-passed-for-a-copy.md)
 - [A restored queue did not know of a retry](a-restored-queue-did-not-know-of-a-retry.md)
+- [A restored queue guessed why a container was stopped](a-restored-queue-guessed-at-stops.md)
 - [`pki revoke` succeeded with an empty list of brokers](a-revocation-with-no-brokers-succeeded.md)
 - [The authority renewed a certificate that the ledger listed](a-revoked-serial-was-renewed.md)
 - [After a rollback, a running container was reported lost](a-rollback-reported-running-work-lost.md)
@@ -140,6 +148,7 @@
 - [A second restore cancelled a step](a-second-restore-cancelled-a-step.md)
 - [A second rollback went unnoticed](a-second-rollback-went-unnoticed.md)
 - [A secret replaced an input](a-secret-replaced-an-input.md)
+- [A leftover server's filter was killed with the output that it held](a-servers-filter-was-killed-with-it.md)
 - [A service with a high score outranked the decoy](a-service-outranked-the-decoy.md)
 - [A file in a shared folder kept an id of one container](a-shared-file-kept-a-drawn-id.md)
 - [A shared folder that was named through a link showed what is hidden](a-shared-link-showed-the-store.md)
@@ -177,15 +186,18 @@
 - [A visible folder inside a shared one could be written](a-visible-folder-in-a-shared-one-was-writable.md)
 - [With no adapter, a service waited for a lent pod that it had preempted](a-webhook-kept-a-service-waiting.md)
 - [A machine that woke killed expired work late](a-woken-machine-killed-late.md)
+- [A write long after a dead server's reset succeeded](a-write-to-a-dead-server-succeeded.md)
 - [A `drain_by` in the policy was ignored after a `drain` command](a-written-drain-deadline-was-ignored.md)
 - [`sublet agent off` succeeded, and did nothing](agent-off-did-nothing.md)
 - [Agents heard of revocations minutes late](agents-heard-of-revocations-late.md)
 - [Agents never learned of new brokers](agents-missed-new-brokers.md)
+- [An abort on the node went unseen, or was blamed on the gateway](an-abort-went-unseen-and-blamed-the-gateway.md)
 - [An absent replica passed for an upgraded one](an-absent-replica-passed-for-upgraded.md)
 - [An adapter without the API server kept the pool](an-adapter-without-kubernetes-kept-the-pool.md)
 - [An election hid a rollback](an-election-hid-a-rollback.md)
 - [Tasks that were running when their store was emptied could not save](an-emptied-store-dropped-running-checkpoints.md)
 - [An image with an empty entry point did not start](an-empty-entry-point-failed.md)
+- [An empty mount point reset the input quota](an-empty-mount-point-reset-the-quota.md)
 - [An exec exited 0 while its container was being killed](an-exec-succeeded-during-a-kill.md)
 - [An idle helper cut a filter's output](an-idle-helper-cut-a-filters-output.md)
 - [An idle node with `cpus` was taken for a clone at its upgrade](an-idle-node-waited-at-its-upgrade.md)
@@ -196,10 +208,12 @@
 - [An input took an image's folder from its users](an-input-took-an-images-folder.md)
 - [`run` said that it had cancelled a task that ran on](an-interrupt-in-an-outage-left-the-task.md)
 - [A broker of 0.4.0 passed on a refusal that no scheduler knew](an-old-broker-passed-on-an-unknown-refusal.md)
+- [An old disk undid the first writes after a rollback](an-old-disk-undid-the-first-writes.md)
 - [An old disk voted for no new member](an-old-disk-voted-for-no-new-member.md)
 - [An old output with `{index}` in its name could not be read](an-old-output-named-index-was-unreadable.md)
 - [An older scheduler ran another job than was submitted](an-older-scheduler-ran-another-job.md)
 - [An outage of the ledger of 12 s can kill a container on a full node](an-outage-of-12-s-can-kill.md)
+- [An output replaced a named pipe](an-output-replaced-a-named-pipe.md)
 - [A task that fit no node halved its team's share](an-unfit-task-cut-its-teams-share.md)
 - [A count of kills that could not be read passed for zero](an-unread-count-of-kills-was-zero.md)
 - [A `helm upgrade` took down a second broker](an-upgrade-took-a-second-broker.md)
@@ -221,6 +235,7 @@
 - [The console showed old or unknown figures as current](console-looked-current.md)
 - [Converting a long queue killed running work](converting-a-long-queue-killed-work.md)
 - [Counting batch's threads took a service's CPU](counting-threads-took-a-services-cpu.md)
+- [A container that crawled from its start waited behind other victims](crawler-waits-behind-victims.md)
 - [Ctrl-C made `job submit` submit its cut input](ctrl-c-submitted-cut-input.md)
 - [The queue kept none of the log of a task that had written too much](cut-log-not-kept.md)
 - [What a daemon would have written later is lost, and its task succeeds](daemon-writes-too-late.md)
@@ -278,6 +293,8 @@
 - [`job show` left out the addresses of ports](job-show-left-out-ports.md)
 - [Jobs ran, and succeeded, on input that nobody meant](jobs-ran-on-the-wrong-input.md)
 - [Keep-alives were the gateway's, and not the task's](keep-alives-were-the-gateways.md)
+- [The keeper took one allocation for three seconds of growth](keeper-kills-for-one-step-of-growth.md)
+- [The keeper's last two batches of kills joined](keepers-last-kills-join.md)
 - [The kernel killed a service while a victim's memory was on its way back](kernel-killed-a-service-behind-a-victim.md)
 - [A keyed submission could not be repeated once it was due](key-refused-once-due.md)
 - [A killed fetch left its draft inside the result](killed-fetch-left-its-draft.md)
@@ -298,6 +315,7 @@
 - [Looks at leftover processes starved a service](looks-at-leftovers-starved-a-service.md)
 - [A task's lookups made a service wait for its memory](lookups-delayed-a-service.md)
 - [An output that the store had lost or cut was read again and again](lost-output-read-as-an-outage.md)
+- [Lucky readings let a hostile planner overlend (open)](lucky-readings-overlend.md)
 - [A mirror made a registry's outage final](mirror-made-an-outage-final.md)
 - [Measuring scratch space and removing old logs took a service's CPU](more-chores-took-a-services-cpu.md)
 - [More of a pod's fields were misread](more-pod-fields-were-misread.md)
@@ -332,6 +350,7 @@
 - [Output lived only in a pipe](output-lived-only-in-a-pipe.md)
 - [Stored output went to the pool that its node had moved to](output-of-the-wrong-pool.md)
 - [Removing the package left batch running or deleted data, and a restore left servers down](package-removal-and-restore.md)
+- [A kill for patience gave no notice](patience-gives-no-notice.md)
 - [Patience counted from before a container fell behind](patience-starts-early.md)
 - [A short piped input was read twice](piped-input-was-read-twice.md)
 - [Two plain kinds of program succeeded with their output cut](plain-programs-lost-output.md)
@@ -396,6 +415,7 @@
 - [The sweepers' memory was taken from the containers' room](sweepers-passed-for-other-processes.md)
 - [A takeover forgot the brokers that had been learned](takeover-forgot-learned-brokers.md)
 - [Tasks lost their turn under a total or a quota](tasks-lost-their-turn.md)
+- [Tests of the broker leaned on the machine's speed](tests-of-the-broker-leaned-on-speed.md)
 - [Three tests of the node failed now and then in the emulated guests](tests-that-failed-in-the-emulator.md)
 - [The adapter never heard of revocations, and a scheduler could ask only the revoked broker](the-adapter-never-heard-of-revocations.md)
 - [The audit wanted a grant before the node could have its name](the-audit-wanted-a-grant-before-a-name.md)
@@ -410,6 +430,7 @@
 - [A failure of the node's disk was reported as "the store failed"](the-nodes-disk-was-called-the-store.md)
 - [The node's tests had been made kinder](the-nodes-tests-were-made-kinder.md)
 - [Small wrong answers at the queue's limits and defaults](the-queues-limits-and-defaults.md)
+- [The race detector starved its tests](the-race-detector-starved-its-tests.md)
 - [A container that succeeded while containerd was down was restarted](the-runtime-loses-an-exit-code.md)
 - [The audit's short run put its nodes on cores that were not its own](the-short-audit-shared-its-cores.md)
 - [The stop switch lost to a stream of cordons](the-stop-switch-lost-to-cordons.md)

@@ -49,7 +49,7 @@ const LongestEvent = 1024
 // AwaitsPeersLabel is on the spec of a pod that will be bound only once the rest of its group is admitted.
 const AwaitsPeersLabel = "awaits-peers"
 
-// UntilSuccessAnnotation lists, with commas, the containers that are to be restarted only after a failure. The webhook sets it, since the
+// UntilSuccessAnnotation lists, with commas, the containers that must not be restarted after a success. The webhook sets it, since the
 // runtime tells its plugins of no restart policy.
 const UntilSuccessAnnotation = "sublet.example/until-success"
 

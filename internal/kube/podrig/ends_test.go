@@ -28,35 +28,60 @@ func TestEndsThatAreNotAPodsOwn(t *testing.T) {
 	resumed := time.Now()
 	w.Operate("uncordon", Node)
 
-	// The Job's next pod and another exit while the runtime is down, which then has no code for them.
-	w.Apply("{apiVersion: v1, kind: Pod, metadata: {name: again}, spec: {restartPolicy: OnFailure, containers: [" + w.container("main", 16, waits, "") + "]}}")
-	lost := w.hear("warned", "up", resumed).pod
-	w.hear("again", "up", resumed)
-	w.AwaitValue("pod/again", ".status.phase", "Running")
-	w.AwaitValue("pod/"+lost, ".status.phase", "Running")
-	w.Guest("systemctl stop containerd")
+	t.Log("the Job's next pod and two others exit while the runtime is down")
+	w.applyPod("again", "OnFailure", waits+"; echo last words")
+	w.applyPod("seven", "Never", waits+"; exit 7")
+	ends := map[string]string{w.hear("warned", "up", resumed).pod: "Succeeded 0", "again": "Succeeded 0", "seven": "Failed 7"}
+	for pod := range ends {
+		w.AwaitValue("pod/"+pod, phase, "Running")
+	}
+	w.Guest("systemctl stop containerd; for try in $(seq 60); do [ $(pgrep -fc '^sublet-placeholder') = 3 ] && break; sleep 0.5; done")
 	w.letFinish()
 	w.Guest("while pgrep -f 'say [f]inish'; do sleep 0.5; done; systemctl start containerd kubelet")
-	w.awaitEvent(lost, "NodeFault", "has no result")
-	w.awaitComplete("warned")
-	var rerun error
-	if w.count("warned", "up") > 2 {
-		rerun = errors.New("a Job replaced a pod that had succeeded")
+	for pod, want := range ends {
+		w.Await(pod+" to end", func() bool { return w.Get("pod/"+pod, phase) != "Running" })
+		if got := w.Get("pod/"+pod, phase+"} {..state.terminated.exitCode"); got != want {
+			t.Fatalf("%s ended as %q, want %q", pod, got, want)
+		}
 	}
-	knownbug.Shows(t, "runtime-loses-an-exit-code", "replaced a pod", rerun)
-	w.Await("the other pod to end", func() bool { return w.Get("pod/again", phase) != "Running" })
-	if starts := w.count("again", "up"); starts != 1 {
-		t.Fatalf("a container that had succeeded ran %d times", starts)
+	if w.awaitComplete("warned"); w.count("warned", "up") != 2 || w.count("again", "up") != 1 {
+		t.Fatal("work that had succeeded ran again")
 	}
-	w.awaitEvent("again", "NodeFault", "has no result")
+	if got := w.Kubectl("logs", "again"); !strings.Contains(got, "last words") {
+		t.Errorf("the log lacks what was written meanwhile: %q", got)
+	}
+	w.Guest("while pgrep -f '^sublet-placeholder'; do sleep 0.5; done")
+	exitWithNoRuntimeOrPlugin(w)
 
 	t.Log("a failure is still restarted")
-	w.Apply("{apiVersion: v1, kind: Pod, metadata: {name: fails}, spec: {restartPolicy: OnFailure, containers: [" + w.container("main", 16, "say up; false", "") + "]}}")
+	w.applyPod("fails", "OnFailure", "say up; false")
 	w.Await("its restart", func() bool { return w.count("fails", "up") > 1 })
 	w.Kubectl("delete", "pod/fails", "--wait=false")
 
 	succeedBeforeAnEviction(w)
 	preemptWithNoAdapter(w)
+}
+
+func (w *witness) applyPod(name, policy, script string) {
+	w.Apply("{apiVersion: v1, kind: Pod, metadata: {name: " + name + "}, spec: {restartPolicy: " + policy + ", containers: [" + w.container("main", 16, script, "") + "]}}")
+}
+
+func exitWithNoRuntimeOrPlugin(w *witness) {
+	w.t.Log("a pod exits while the plugin is down too")
+	w.applyPod("unseen", "OnFailure", "say up; sleep 666; true")
+	w.AwaitValue("pod/unseen", phase, "Running")
+	w.Guest(`systemctl stop sublet-nri containerd; until pkill -fx 'sleep 666'; do sleep 0.5; done
+		while pgrep -f '^[^ ]*sh -c .*[s]ay up; sleep 66'; do sleep 0.5; done; systemctl start sublet-nri containerd kubelet`)
+	w.Await("it to end", func() bool { return w.Get("pod/unseen", phase) != "Running" })
+	if starts := w.count("unseen", "up"); starts != 1 {
+		w.t.Fatalf("a container that had succeeded ran %d times", starts)
+	}
+	var lost error
+	if w.Get("pod/unseen", phase) != "Succeeded" {
+		w.awaitEvent("unseen", "NodeFault", "has no result")
+		lost = errors.New("a pod that had succeeded ended as NodeFault")
+	}
+	knownbug.Shows(w.t, "runtime-loses-an-exit-code", "ended as NodeFault", lost)
 }
 
 func (w *witness) count(job, text string) int {

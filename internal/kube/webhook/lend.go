@@ -64,7 +64,8 @@ func (h Webhook) Lend(pod *corev1.Pod) error {
 func noteUntilSuccess(pod *corev1.Pod) {
 	var names []string
 	for _, c := range pod.Spec.Containers { // An init container runs again with each new sandbox, whatever its result.
-		if ptr.Deref(c.RestartPolicy, corev1.ContainerRestartPolicy(pod.Spec.RestartPolicy)) == corev1.ContainerRestartPolicyOnFailure {
+		policy := ptr.Deref(c.RestartPolicy, corev1.ContainerRestartPolicy(pod.Spec.RestartPolicy))
+		if policy == corev1.ContainerRestartPolicyOnFailure || policy == corev1.ContainerRestartPolicyNever {
 			names = append(names, c.Name)
 		}
 	}

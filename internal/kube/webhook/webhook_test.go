@@ -170,9 +170,9 @@ func TestThePatchLeavesAloneWhatANewerKubernetesHasAdded(t *testing.T) {
 	}
 }
 
-func TestTheNodeIsToldWhichContainersRestartOnlyAfterAFailure(t *testing.T) {
+func TestTheNodeIsToldWhichContainersMustNotRunAgainAfterASuccess(t *testing.T) {
 	const containers = "initContainers: [{name: init}], containers: [{name: a}, {name: b, restartPolicy: OnFailure}, {name: c, restartPolicy: Always}]"
-	for policy, want := range map[string]string{"OnFailure": "a,b", "Always": "b", "Never": "b"} {
+	for policy, want := range map[string]string{"OnFailure": "a,b", "Always": "b", "Never": "a,b"} {
 		pod, _ := lend(t, "spec: {restartPolicy: "+policy+", "+containers+"}")
 		if got := pod.Annotations[lentpod.UntilSuccessAnnotation]; got != want {
 			t.Errorf("under %s they are %q, want %q", policy, got, want)

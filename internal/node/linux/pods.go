@@ -33,6 +33,16 @@ func PodGate(runBase, uid string) (*kubelet.Gate, error) {
 	return s.pods().Gate(uid)
 }
 
+// PodRuns returns the runs of lent pods' containers whose results can be kept while the runtime is away.
+func PodRuns(runBase string) []kubelet.Run {
+	dir, _ := runDirIn(runBase) // Then there is no site either.
+	s, err := dir.readSite()
+	if err != nil {
+		return nil
+	}
+	return s.pods().Running()
+}
+
 func (s site) startSlices() error {
 	pids, err := PIDLimit()
 	if err != nil {

@@ -43,8 +43,18 @@ type Plugin struct {
 func (p *Plugin) Run(ctx context.Context, socket string) {
 	p.socket = socket
 	var said string
+	var release func() // Nil unless the runtime is away.
 	for ctx.Err() == nil {
-		if err := p.serve(ctx, socket); err == nil {
+		err := p.serve(ctx, socket, func() {
+			if release != nil {
+				release()
+				release = nil
+			}
+		})
+		if release == nil {
+			release = p.keepResults(ctx)
+		}
+		if err == nil {
 			said = ""
 		} else if err.Error() != said {
 			said = err.Error()
@@ -57,8 +67,8 @@ func (p *Plugin) Run(ctx context.Context, socket string) {
 	}
 }
 
-// serve is one connection.
-func (p *Plugin) serve(ctx context.Context, socket string) error {
+// serve is one connection. By the time that it calls connected, the runtime has loaded its containers.
+func (p *Plugin) serve(ctx context.Context, socket string, connected func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conn, err := new(net.Dialer).DialContext(ctx, "unix", socket)
@@ -75,6 +85,7 @@ func (p *Plugin) serve(ctx context.Context, socket string) error {
 		return err
 	}
 	defer s.Stop()
+	connected()
 	if waits := s.RequestTimeout(); waits == 0 {
 		return errors.New("the runtime does not say how long it waits for a plugin: that needs containerd 1.7.26 or later")
 	} else if waits <= host.LongestHold {

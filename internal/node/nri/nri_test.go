@@ -75,7 +75,7 @@ func TestARuntimeThatWouldNotWaitForAHoldIsNoHook(t *testing.T) {
 	startRuntime(t, socket)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	if err := p.serve(ctx, socket); err == nil || !strings.Contains(err.Error(), "plugin_request_timeout") {
+	if err := p.serve(ctx, socket, func() {}); err == nil || !strings.Contains(err.Error(), "plugin_request_timeout") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -137,7 +137,7 @@ func trueReasons(f *facts, r *Result) {
 			wrong = wrong || len(s.asks) == 0 || s.asks[0].is.Deadline == 0 || e.at+f.skew < s.asked+s.asks[0].is.Deadline
 		case "REASON_NODE_FAULT": // A node with no disk stops lending, and ends what began on the disk that it had.
 			wrong = wrong || !f.struck(e.Node, max(min(s.asked, s.firstAlive, s.since()), s.since()-restoreBound), e.at, record.Wipe, record.Rollback) &&
-				!f.closed(e.Node, s.since(), e.at, record.FullDisk) && !f.couldNotStart(s) && !f.exitedUnseen(s)
+				!f.closed(e.Node, s.since(), e.at, record.FullDisk) && !f.couldNotStart(s)
 		case "REASON_DRAINED":
 			wrong = wrong || !f.closed(e.Node, s.since(), e.at, slices.Concat(record.Caps, []record.Way{record.Drain, record.StopAll, record.StopPool, record.SwitchOff})...)
 		default: // Nothing in a run gives cause for any other.

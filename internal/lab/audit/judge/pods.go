@@ -70,16 +70,6 @@ func (f *facts) couldNotStart(s *story) bool {
 	})
 }
 
-// exitedUnseen reports whether a pod's own record has an exit while the runtime was dead, which then has no code for it.
-func (f *facts) exitedUnseen(s *story) bool {
-	const reapedWithin, loadedWithin = time.Second, 5 * time.Second // An emulated containerd, before its death and after its start.
-	return s.isPod() && slices.ContainsFunc(s.lives, func(life timed[record.Life]) bool {
-		return life.is.Exit != nil && life.at < s.ends[0].at && slices.ContainsFunc(f.faults, func(x fault) bool {
-			return x.Role == record.Runtime && x.Harm == record.Kill && x.overlaps(life.at-loadedWithin, life.at+reapedWithin)
-		})
-	})
-}
-
 // podOutlasted reports whether some pod ran through all of a fault of Kubernetes that was longer than a lease.
 func (f *facts) podOutlasted(x fault) bool {
 	for node, grants := range f.grants {

@@ -66,26 +66,23 @@ func ofExit(inLedger, shown int) func(*tale, bool) {
 	}
 }
 
-// ofLostExit makes a tale of a pod that exits at 20 s while containerd is dead, and ends as its node's fault. If it is to be bad, that is changed.
-func ofLostExit(spoil func(t *tale, last *record.Life, x *record.Fault)) func(*tale, bool) {
-	return func(t *tale, bad bool) {
-		p := killedPod()
+// lostExit is a tale of a pod that exits at 20 s while containerd is dead. If it is to be bad, it ends as its node's fault.
+func lostExit(t *tale, bad bool) {
+	p := killedPod()
+	if bad {
 		p.reason, p.event = "REASON_NODE_FAULT", "NodeFault"
-		p.tell(t)
-		last := record.Life{ID: "a", Node: "n", Exit: new(0)}
-		x := record.Fault{From: at(19), Harm: record.Kill, Role: record.Runtime, Targets: []string{"runtime"}}
-		if bad {
-			spoil(t, &last, &x)
-		}
-		t.add(20.1, record.Event{Life: &last})
-		t.add(20.5, record.Event{Fault: &x})
 	}
+	p.tell(t)
+	t.add(20.1, record.Event{Life: &record.Life{ID: "a", Node: "n", Exit: new(0)}})
+	t.add(20.5, record.Event{Fault: &record.Fault{From: at(19), Harm: record.Kill, Role: record.Runtime, Targets: []string{"runtime"}}})
 }
 
 func ofRerunAt(s float64) func(*tale, bool) {
-	return ofLostExit(func(t *tale, _ *record.Life, _ *record.Fault) {
-		t.add(s, record.Event{Life: &record.Life{ID: "a", Node: "n", Started: true}})
-	})
+	return func(t *tale, bad bool) {
+		if lostExit(t, false); bad {
+			t.add(s, record.Event{Life: &record.Life{ID: "a", Node: "n", Started: true}})
+		}
+	}
 }
 
 func TestARerunAfterThePodsEndBreaksTwoChecks(t *testing.T) {
@@ -98,19 +95,18 @@ func TestARerunAfterThePodsEndBreaksTwoChecks(t *testing.T) {
 func besidePod(more func(*tale)) func(*tale, bool) { return ofPod(func(p *podTale) { p.more = more }) }
 
 var podTales = map[string]func(*tale, bool){
-	"true-reasons/a pod's false code":              ofExit(0, 7),
-	"true-reasons/a pod's kill as an exit":         ofPod(func(p *podTale) { p.reason, p.code, p.event = "REASON_EXITED", -1, "Exited" }),
-	"true-pod-ends/a false code":                   ofExit(-1, 0),
-	"true-pod-ends/no disruption":                  ofPod(func(p *podTale) { p.shown.Disrupted = "" }),
-	"true-pod-ends/no deletion":                    ofPod(func(p *podTale) { p.shown.Deleted = false }),
-	"true-pod-ends/a kill as a success":            ofPod(func(p *podTale) { p.shown.Phase = "Succeeded" }),
-	"true-pod-ends/too early":                      ofPod(func(p *podTale) { p.shownAt = 19 }),
-	"no-pod-lost/no end shows":                     ofPod(func(p *podTale) { p.shown.Phase, p.shown.Exit = "Running", nil }),
-	"no-pod-lost/no event":                         ofPod(func(p *podTale) { p.event = "Killing" }),
-	"started-once/a rerun after a lost exit":       ofRerunAt(20.7),
-	"true-reasons/a lost exit that never was":      ofLostExit(func(_ *tale, last *record.Life, _ *record.Fault) { last.Exit = nil }),
-	"true-reasons/a lost exit with the runtime up": ofLostExit(func(_ *tale, _ *record.Life, x *record.Fault) { x.Role = record.Kubelet }),
-	"admitted-before-bound":                        ofPod(func(p *podTale) { p.boundAt = 10.2 }),
+	"true-reasons/a pod's false code":        ofExit(0, 7),
+	"true-reasons/a pod's kill as an exit":   ofPod(func(p *podTale) { p.reason, p.code, p.event = "REASON_EXITED", -1, "Exited" }),
+	"true-pod-ends/a false code":             ofExit(-1, 0),
+	"true-pod-ends/no disruption":            ofPod(func(p *podTale) { p.shown.Disrupted = "" }),
+	"true-pod-ends/no deletion":              ofPod(func(p *podTale) { p.shown.Deleted = false }),
+	"true-pod-ends/a kill as a success":      ofPod(func(p *podTale) { p.shown.Phase = "Succeeded" }),
+	"true-pod-ends/too early":                ofPod(func(p *podTale) { p.shownAt = 19 }),
+	"no-pod-lost/no end shows":               ofPod(func(p *podTale) { p.shown.Phase, p.shown.Exit = "Running", nil }),
+	"no-pod-lost/no event":                   ofPod(func(p *podTale) { p.event = "Killing" }),
+	"started-once/a rerun after a lost exit": ofRerunAt(20.7),
+	"true-reasons/a lost exit":               lostExit,
+	"admitted-before-bound":                  ofPod(func(p *podTale) { p.boundAt = 10.2 }),
 	"pod-admitted-once": besidePod(func(t *tale) {
 		t.admitPod(30, "b")
 		t.end(31, "b", record.StateEnded, "REASON_RECLAIMED_MEMORY", "4", "5")

@@ -68,8 +68,12 @@ func (l Layout) Gate(uid string) (*Gate, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotAdmitted, err)
 	}
-	h := l.handle(&r)
-	return &Gate{Group: h.Group, Request: r.Request, at: l, folder: h.Folder}, nil
+	return l.gate(&r), nil
+}
+
+func (l Layout) gate(r *record) *Gate {
+	h := l.handle(r)
+	return &Gate{Group: h.Group, Request: r.Request, at: l, folder: h.Folder}
 }
 
 // Ticket is a file that the runtime must be made to mount in each container. That fails once the pod has been killed.

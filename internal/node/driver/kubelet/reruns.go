@@ -8,14 +8,18 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/rundir"
 )
 
-// containerd loses the code of a container that exits while it is down, and the kubelet takes that for a failure. So where only a
-// failure is to be restarted, the gate notes which life of the runtime answers for each run, and lets no later life restart it.
+// containerd can lose the code of a container that exits while it is down, and the kubelet takes that for a failure. So where no
+// success is to be restarted, the gate notes which life of the runtime answers for each run, and lets no later life restart it.
 
 const (
 	runPrefix = "run-"        // With a container's name, a link to the life of the runtime that answers for its last run.
@@ -58,4 +62,46 @@ func (p *pod) killIfResultLost() {
 	if name, err := os.Readlink(p.Folder.Path(lostFile)); err == nil {
 		p.Kill(lostResult(name))
 	}
+}
+
+// Run is a run of a container that must not run again once it has succeeded.
+type Run struct {
+	Scope cgroup.Group
+	pid   int // Of its first process.
+}
+
+// Running returns the runs that are in scopes of systemd's. runc stops a scope, with all that is in it, as it removes the container.
+// With the cgroupfs driver, a stray process would make that removal fail.
+func (l Layout) Running() (all []Run) {
+	ids, _ := rundir.ListIDs(l.pods()) // What can't be read is left to [Runs.MayFollow].
+	for _, id := range ids {
+		r, err := l.readRecord(id)
+		if err != nil {
+			continue
+		}
+		g := l.gate(&r)
+		for _, name := range g.Group.Children() {
+			stem, isScope := strings.CutSuffix(name, ".scope") // PREFIX-ID
+			var c runtimeContainer
+			if !isScope || rundir.ReadJSON(g.containerFile(stem[strings.LastIndex(stem, "-")+1:]), &c, &c.Version) != nil {
+				continue
+			}
+			if _, err := os.Lstat(g.Runs(c.Name, "").link()); err == nil && c.PID != 0 {
+				all = append(all, Run{g.Group.Child(name), c.PID})
+			}
+		}
+	}
+	return all
+}
+
+// Accompany moves a process into the run's scope. After an error the caller must kill it, since systemd may have given the scope up.
+func (r Run) Accompany(pid int) error {
+	if err := r.Scope.Add(pid); err != nil {
+		return err
+	}
+	inside, err := r.Scope.Processes()
+	if err == nil && !slices.Contains(inside, r.pid) {
+		return errors.New("it has exited already")
+	}
+	return err
 }

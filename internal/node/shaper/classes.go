@@ -70,17 +70,23 @@ func (c *classes) class(to netip.Addr, rate egress.Rate) netlink.Class {
 		netlink.HtbClassAttrs{Rate: 8 * uint64(rate), Buffer: burst, Cbuffer: burst, Quantum: largestPacket})
 }
 
-// filter matches TCP to one address. Each has a priority of its own, by which it is removed.
+// firstTable is the handle of the table that the kernel makes for a link's first priority of u32.
+const firstTable = 0x800 << 20
+
+// filter matches TCP to one address. All have one priority, and so one table: in a kernel from before November 2024, a table's number is never
+// given back, and a link has only 2,047. A priority has one protocol, so the version of IP is a key.
 func (c *classes) filter(to netip.Addr) netlink.Filter {
-	protocol, addressAt, keys := uint16(unix.ETH_P_IP), int32(16), []netlink.TcU32Key{{Off: 8, Mask: 0xff << 16, Val: unix.IPPROTO_TCP << 16}}
+	addressAt, keys := int32(16), []netlink.TcU32Key{{Mask: 0xf << 28, Val: 4 << 28}, {Off: 8, Mask: 0xff << 16, Val: unix.IPPROTO_TCP << 16}}
 	if to.Is6() {
-		protocol, addressAt, keys = unix.ETH_P_IPV6, 24, []netlink.TcU32Key{{Off: 4, Mask: 0xff << 8, Val: unix.IPPROTO_TCP << 8}}
+		addressAt, keys = 24, []netlink.TcU32Key{{Mask: 0xf << 28, Val: 6 << 28}, {Off: 4, Mask: 0xff << 8, Val: unix.IPPROTO_TCP << 8}}
 	}
 	for address := to.AsSlice(); len(address) > 0; address, addressAt = address[4:], addressAt+4 {
 		keys = append(keys, netlink.TcU32Key{Off: addressAt, Mask: ^uint32(0), Val: binary.BigEndian.Uint32(address)})
 	}
 	return &netlink.U32{
-		FilterAttrs: netlink.FilterAttrs{LinkIndex: c.root.LinkIndex, Parent: c.root.Handle, Priority: c.numbers[to], Protocol: protocol},
-		ClassId:     netlink.MakeHandle(1, c.numbers[to]), Sel: &netlink.TcU32Sel{Flags: netlink.TC_U32_TERMINAL, Keys: slices.Clip(keys)},
+		FilterAttrs: netlink.FilterAttrs{
+			LinkIndex: c.root.LinkIndex, Parent: c.root.Handle, Handle: firstTable | uint32(c.numbers[to]), Priority: 1, Protocol: unix.ETH_P_ALL,
+		},
+		ClassId: netlink.MakeHandle(1, c.numbers[to]), Sel: &netlink.TcU32Sel{Flags: netlink.TC_U32_TERMINAL, Keys: slices.Clip(keys)},
 	}
 }

@@ -15,19 +15,29 @@ import (
 )
 
 // keepResults lasts until release is called. As containerd starts, it discards each container whose cgroup is empty, and with it the
-// exit code and the last output that its shim holds. So while the runtime is away, each run that must not be repeated gets a placeholder.
+// exit code that its shim holds. So while the runtime is away, each run that must not be repeated gets a placeholder.
 func (p *Plugin) keepResults(ctx context.Context) (release func()) {
 	ctx, release = context.WithCancel(ctx)
 	go func() {
 		runtime.LockOSThread() // A placeholder is traced by, and dies with, the thread that started it.
 		defer runtime.UnlockOSThread()
-		var placeholders sync.WaitGroup
+		var work sync.WaitGroup
 		for _, run := range linux.PodRuns(p.RunDir) {
-			if err := place(ctx, &placeholders, run.Accompany); err != nil && ctx.Err() == nil {
-				p.Log.Warn("a container's exit code may be lost while the runtime is away", "cgroup", run.Scope, "cause", err)
+			var leave func() error
+			if err := place(ctx, &work, func(pid int) (err error) { leave, err = run.Accompany(pid); return err }); err != nil {
+				if ctx.Err() == nil {
+					p.Log.Warn("a container's exit code may be lost while the runtime is away", "container", run.ID, "cause", err)
+				}
+				continue
 			}
+			work.Go(func() {
+				<-ctx.Done()
+				if err := leave(); err != nil {
+					p.Log.Warn("a container's log may lack its end", "container", run.ID, "cause", err)
+				}
+			})
 		}
-		placeholders.Wait()
+		work.Wait()
 	}()
 	return release
 }

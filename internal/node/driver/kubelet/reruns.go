@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/internal/node/rundir"
 )
 
@@ -66,8 +67,10 @@ func (p *pod) killIfResultLost() {
 
 // Run is a run of a container that must not run again once it has succeeded.
 type Run struct {
-	Scope cgroup.Group
-	pid   int // Of its first process.
+	ID     string // The runtime's.
+	scope  cgroup.Group
+	pid    int // Of its first process.
+	logDir string
 }
 
 // Running returns the runs that are in scopes of systemd's. runc stops a scope, with all that is in it, as it removes the container.
@@ -80,14 +83,20 @@ func (l Layout) Running() (all []Run) {
 			continue
 		}
 		g := l.gate(&r)
+		var sandbox Sandbox
+		if rundir.ReadJSON(g.folder.Path(sandboxFile), &sandbox, &sandbox.Version) != nil {
+			continue
+		}
 		for _, name := range g.Group.Children() {
 			stem, isScope := strings.CutSuffix(name, ".scope") // PREFIX-ID
+			run := Run{ID: stem[strings.LastIndex(stem, "-")+1:], scope: g.Group.Child(name)}
 			var c runtimeContainer
-			if !isScope || rundir.ReadJSON(g.containerFile(stem[strings.LastIndex(stem, "-")+1:]), &c, &c.Version) != nil {
+			if !isScope || rundir.ReadJSON(g.containerFile(run.ID), &c, &c.Version) != nil {
 				continue
 			}
 			if _, err := os.Lstat(g.Runs(c.Name, "").link()); err == nil && c.PID != 0 {
-				all = append(all, Run{g.Group.Child(name), c.PID})
+				run.pid, run.logDir = c.PID, filepath.Join(proc.HostRoot, sandbox.LogDir, c.Name)
+				all = append(all, run)
 			}
 		}
 	}
@@ -95,11 +104,31 @@ func (l Layout) Running() (all []Run) {
 }
 
 // Accompany moves a process into the run's scope. After an error the caller must kill it, since systemd may have given the scope up.
-func (r Run) Accompany(pid int) error {
-	if err := r.Scope.Add(pid); err != nil {
+// Otherwise it must call leave once the runtime is back, which completes the log of a run that has exited meanwhile.
+func (r Run) Accompany(pid int) (leave func() error, _ error) {
+	shim, err := proc.ParentOf(r.pid)
+	if err != nil {
+		return nil, err
+	}
+	output, err := holdUnread(shim, r.ID)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.join(pid); err != nil {
+		output.close()
+		return nil, err
+	}
+	return func() error {
+		defer output.close()
+		return output.finishLog(r.logDir)
+	}, nil
+}
+
+func (r Run) join(pid int) error {
+	if err := r.scope.Add(pid); err != nil {
 		return err
 	}
-	inside, err := r.Scope.Processes()
+	inside, err := r.scope.Processes()
 	if err == nil && !slices.Contains(inside, r.pid) {
 		return errors.New("it has exited already")
 	}

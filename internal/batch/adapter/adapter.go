@@ -30,6 +30,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/upstream"
 	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/internal/kube/webhook"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
 )
@@ -127,7 +128,9 @@ func (a *Adapter) Run(ctx context.Context) error {
 		g.Go(func() error { return a.logs.serve(running, a.options.Logs) })
 	}
 	if a.options.Lent != nil {
-		g.Go(func() error { return hooks{a, cache.NewExpiring()}.serve(running) })
+		evictions := new(webhook.Evictions)
+		g.Go(func() error { a.options.Kubernetes.FollowEvictions(running, relistEventsAfter, evictions); return nil })
+		g.Go(func() error { return hooks{a, cache.NewExpiring()}.serve(running, evictions) })
 	}
 	err := g.Wait()
 	if a.terms.Wait(); errors.Is(err, context.Cause(ctx)) {

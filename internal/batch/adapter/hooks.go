@@ -36,6 +36,8 @@ const (
 	relayedHeader = "Sublet-Relayed"
 	// filterWithin bounds a relayed filter. The scheduler does nothing else meanwhile, and the leader may be frozen.
 	filterWithin = 3 * time.Second
+	// relistEventsAfter is the longest pause between two tries to list the events. The API server reads all of them from etcd for that.
+	relistEventsAfter = 5 * time.Second
 )
 
 var (
@@ -77,11 +79,12 @@ func (o *LentOptions) tls() (*tls.Config, error) {
 	}, nil
 }
 
-func (h hooks) serve(ctx context.Context) error {
+func (h hooks) serve(ctx context.Context, evictions *webhook.Evictions) error {
 	o := h.options.Lent
 	mux := http.NewServeMux()
 	mux.Handle("POST /mutate", o.Webhook)
 	mux.Handle("POST /ends", webhook.Ends)
+	mux.Handle("POST /evictions", evictions)
 	mux.Handle("/extender/", h.leaderOnly(http.StripPrefix("/extender", extender.Handler(h))))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	server := &http.Server{

@@ -103,9 +103,10 @@ func (c *Client) Nodes() *gentype.ClientWithList[*corev1.Node, *corev1.NodeList]
 		func() *corev1.Node { return new(corev1.Node) }, func() *corev1.NodeList { return new(corev1.NodeList) })
 }
 
-// Events returns the events of a namespace.
-func (c *Client) Events(namespace string) *gentype.Client[*corev1.Event] {
-	return typed[corev1.Event](c, c.core, "events", namespace)
+// Events returns the events of a namespace, or of all if it is empty.
+func (c *Client) Events(namespace string) *gentype.ClientWithList[*corev1.Event, *corev1.EventList] {
+	return gentype.NewClientWithList("events", c.core, c.parameters, namespace,
+		func() *corev1.Event { return new(corev1.Event) }, func() *corev1.EventList { return new(corev1.EventList) })
 }
 
 // Secrets returns the Secrets of a namespace.

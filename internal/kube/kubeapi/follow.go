@@ -48,6 +48,14 @@ func (c *Client) FollowNodes(ctx context.Context, patience time.Duration, sink S
 	follow[corev1.Node](ctx, c.Nodes(), Selector{}, Cached, patience, sink)
 }
 
+// Evicted is the reason, in an event and in a pod's status, of an eviction by the kubelet.
+const Evicted = "Evicted"
+
+// FollowEvictions is FollowPods for the events by which kubelets tell of their evictions.
+func (c *Client) FollowEvictions(ctx context.Context, patience time.Duration, sink Sink[*corev1.Event]) {
+	follow[corev1.Event](ctx, c.Events(""), Selector{Fields: "source=kubelet,reason=" + Evicted}, Cached, patience, sink)
+}
+
 func follow[T any, P object[T], L runtime.Object](
 	ctx context.Context, objects *gentype.ClientWithList[P, L], which Selector, age ListAge, patience time.Duration, sink Sink[P],
 ) {

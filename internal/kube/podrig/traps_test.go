@@ -160,11 +160,9 @@ func exitOnEviction(w *witness) {
 	if endOf("displaced") != "Failed" {
 		w.t.Error("a pod that its kubelet preempted has succeeded")
 	}
-	var broken error
 	if endOf("overfull") != "Failed" {
-		broken = errors.New("a pod that was evicted for its disk has succeeded")
+		w.t.Error("a pod that was evicted for its disk has succeeded")
 	}
-	knownbug.Shows(w.t, "eviction-for-disk-succeeds", "has succeeded", broken)
 }
 
 func exitOnNotice(w *witness) {

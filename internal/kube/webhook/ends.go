@@ -18,7 +18,7 @@ var Ends = mutation(func(request *admissionv1.AdmissionRequest, pod *corev1.Pod)
 		return c.Reason == corev1.PodReasonTerminationByKubelet
 	})
 	if evicted {
-		pod.Status.Reason = "Evicted"
+		pod.Status.Reason = kubeapi.Evicted
 	}
 	if evicted || pod.DeletionTimestamp != nil {
 		kubeapi.CutShort(&pod.Status, "it exited with 0 only after it was told to stop")

@@ -1,5 +1,5 @@
-// Package webhook turns a pod that asks for lent capacity into a lent pod, as the API server admits it. It keeps no state and
-// calls nobody, so every adapter serves it, whether it leads or not.
+// Package webhook turns a pod that asks for lent capacity into a lent pod, as the API server admits it. It needs nothing of a
+// pool and calls nobody, so every adapter serves it, whether it leads or not.
 package webhook
 
 import (

@@ -106,3 +106,15 @@ webhooks:
           {{ include "sublet.lostForGood" . | replace "\n" " " }})
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods/status], operations: [UPDATE]}]
     {{- include "sublet.hook" (list . "/ends" (get $tls "ca.crt")) | nindent 4 }}
+  # A deletion is left alone, since a service may be waiting for it while no adapter is up.
+  - name: evictions.sublet.example
+    objectSelector: {matchLabels: {sublet.example/lent: "true"}}
+    matchConditions:
+      - name: a-success-under-a-limit-on-disk
+        expression: >-
+          object.status.phase == 'Succeeded' && !(oldObject.status.phase in ['Failed', 'Succeeded']) &&
+          oldObject.spec.schedulerName == 'lent.sublet.example' && !has(object.metadata.deletionTimestamp) && (
+          (object.spec.containers + object.spec.?initContainers.orValue([])).exists(c, c.?resources.?limits[?'ephemeral-storage'].hasValue()) ||
+          object.spec.?volumes.orValue([]).exists(v, v.?emptyDir.?sizeLimit.hasValue() && v.emptyDir.?medium.orValue('') == ''))
+    rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods/status], operations: [UPDATE]}]
+    {{- include "sublet.hook" (list . "/evictions" (get $tls "ca.crt")) | nindent 4 }}

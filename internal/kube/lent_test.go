@@ -127,6 +127,11 @@ func (r *lentRig) localVolume() {
 	if node := r.awaitRunning("stateful"); node != r.nodes[2] || r.Get("pvc/data", phase) != "Bound" {
 		r.t.Errorf("it went to %s, and its claim is %s", node, r.Get("pvc/data", phase))
 	}
+	r.passBy() // The adapter has long heard that the volume is bound.
+	r.Apply(lentPod("next", large, "", "volumes: [{name: data, persistentVolumeClaim: {claimName: data}}],"))
+	r.expectUntouched("next")
+	r.Kubectl("delete", "pod/stateful")
+	r.awaitRunning("next")
 }
 
 func (r *lentRig) slots() {

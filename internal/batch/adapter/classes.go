@@ -9,6 +9,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/equality"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
 	scheduling "k8s.io/component-helpers/scheduling/corev1"
 	"k8s.io/component-helpers/scheduling/corev1/nodeaffinity"
 	"k8s.io/klog/v2"
@@ -19,8 +20,8 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// Only kube-scheduler knows where a pod may run, but a gate can be lifted only once. So the adapter guesses: it applies selectors
-// and taints itself, and remembers for a while what the scheduler said of a like pod. A wrong guess costs time, and nothing else.
+// Only kube-scheduler knows where a pod may run, but a gate can be lifted only once. So the adapter guesses: it applies selectors,
+// taints and volumes itself, and remembers for a while what the scheduler said of a like pod. A wrong guess costs time, and nothing else.
 
 // verdictLife is how long the scheduler's list of nodes stands for a class. It outlasts the scheduler's podMaxBackoffSeconds.
 const verdictLife = 15 * time.Second
@@ -121,6 +122,7 @@ type class struct {
 	key    string
 	filter placement.Filter
 	suits  func(*session.Node) bool // The part of filter that no pod's end can change.
+	claims []types.NamespacedName
 	pods   int
 	newest *pod
 	hint   hint
@@ -151,7 +153,7 @@ func (c *core) declassify(p *pod) {
 }
 
 func (c *core) newClass(w wishes) *class {
-	k, affinity, tolerations := &class{key: w.key}, nodeaffinity.GetRequiredNodeAffinity(w.pod), w.pod.Spec.Tolerations
+	k, affinity, tolerations := &class{key: w.key, claims: claimsOf(w.pod)}, nodeaffinity.GetRequiredNodeAffinity(w.pod), w.pod.Spec.Tolerations
 	bars := func(t *corev1.Taint) bool { return t.Effect != corev1.TaintEffectPreferNoSchedule }
 	k.filter = func(n *session.Node) bool {
 		m, failed := c.machines[realName(n)], n.Index < len(k.passed) && !k.passed[n.Index]
@@ -164,7 +166,7 @@ func (c *core) newClass(w wishes) *class {
 		}
 		_, barred := scheduling.FindMatchingUntoleratedTaint(klog.Logger{}, m.object.Spec.Taints, tolerations, bars, true)
 		matches, _ := affinity.Match(m.object) // The scheduler too takes a bad selector to match nothing.
-		return matches && !barred
+		return matches && !barred && c.ties.allow(k.claims, m.object)
 	}
 	return k
 }

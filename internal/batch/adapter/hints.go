@@ -40,7 +40,7 @@ func (c *core) hintClass(now mono.Time, k *class) {
 	case !c.teams.roster.Terms(team).Quota.Admits(p.spec.Request):
 		c.give(&k.hint, p, fmt.Sprintf("it needs %v, which is more than the whole quota of team %s", p.spec.Request, team))
 	case !slices.ContainsFunc(c.lines.nodes, func(n *session.Node) bool { return n != nil && p.spec.Request.Fits(n.Grant.Target) && k.suits(n) }):
-		why := fmt.Sprintf("it needs %v, and no node that its selectors and tolerations allow lends that much now", p.spec.Request)
+		why := fmt.Sprintf("it needs %v, and no node that its selectors, tolerations and volumes allow lends that much now", p.spec.Request)
 		if slices.ContainsFunc(slices.Collect(maps.Values(c.machines)), (*machine).hasCRIO) {
 			why += ". Nodes with CRI-O take no lent pods, which need containerd"
 		}

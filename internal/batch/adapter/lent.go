@@ -65,6 +65,7 @@ type lentPod struct {
 type lending struct {
 	machines map[string]*machine
 	classes  map[string]*class
+	ties     ties
 	teams    teams
 	groups   groups
 	offers   map[uid]*pod
@@ -81,7 +82,7 @@ type lending struct {
 func newLending() lending {
 	return lending{
 		machines: map[string]*machine{}, classes: map[string]*class{}, teams: newTeams(), groups: newGroups(), offers: map[uid]*pod{},
-		ahead: map[*session.Node]*pod{}, tell: func(notice) {},
+		ahead: map[*session.Node]*pod{}, ties: newTies(), tell: func(notice) {},
 	}
 }
 

@@ -116,7 +116,13 @@ func (t *term) run() {
 		for range tellers {
 			parts.Go(t.keepTelling)
 		}
-		parts.Go(func() { t.api.FollowNodes(t.ctx, watchPatience, realNodes{t}) })
+		listing, known := context.WithTimeout(t.ctx, volumesListedWithin)
+		defer known()
+		parts.Go(func() { t.api.FollowVolumes(t.ctx, watchPatience, volumes{t, known}) })
+		parts.Go(func() {
+			<-listing.Done() // No pod is offered a Node that is not known.
+			t.api.FollowNodes(t.ctx, watchPatience, realNodes{t})
+		})
 		parts.Go(func() { t.follow(LentPods, lentPods{t}) })
 	}
 	<-t.ctx.Done()

@@ -48,6 +48,13 @@ func (c *Client) FollowNodes(ctx context.Context, patience time.Duration, sink S
 	follow[corev1.Node](ctx, c.Nodes(), Selector{}, Cached, patience, sink)
 }
 
+// FollowVolumes is FollowPods for every PersistentVolume.
+func (c *Client) FollowVolumes(ctx context.Context, patience time.Duration, sink Sink[*corev1.PersistentVolume]) {
+	volumes := gentype.NewClientWithList("persistentvolumes", c.core, c.parameters, "",
+		func() *corev1.PersistentVolume { return new(corev1.PersistentVolume) }, func() *corev1.PersistentVolumeList { return new(corev1.PersistentVolumeList) })
+	follow[corev1.PersistentVolume](ctx, volumes, Selector{}, Cached, patience, sink)
+}
+
 // Evicted is the reason, in an event and in a pod's status, of an eviction by the kubelet.
 const Evicted = "Evicted"
 

@@ -7,7 +7,7 @@ rules:
   - {apiGroups: [""], resources: [pods], verbs: [list, watch, patch, delete]}
   - {apiGroups: [""], resources: [pods/status], verbs: [patch]}
   - {apiGroups: [""], resources: [pods/binding, events], verbs: [create]}
-  - {apiGroups: [""], resources: [nodes, events], verbs: [list, watch]} # Only an event tells of an eviction for disk.
+  - {apiGroups: [""], resources: [nodes, persistentvolumes, events], verbs: [list, watch]} # Only an event tells of an eviction for disk.
   - {apiGroups: [batch], resources: [jobs], verbs: [get, list]} # To learn that a group will have no more pods.
 ---
 {{ include "sublet.leaseFor" (dict "root" . "account" "sublet-adapter" "name" (include "sublet.lease" .) "namespace" "kube-node-lease") }}

@@ -57,6 +57,9 @@ func (s *Settings) kubelet(scope linux.Scope, log *slog.Logger, readOnly bool) (
 		Parent: scope.Parent, Machine: scope.Parent, Batch: scope.Name, StateDir: s.StateDir, DiskReserve: grant.Bytes(s.DiskReserve),
 		RunDir: s.RunDir, ImageDir: s.imageDir(), ReadOnly: readOnly, Node: s.KubeNode, KubeletConfig: s.KubeletConfig, Log: log,
 	}
+	if s.LentPods {
+		cfg.RuntimeDir = s.ImageDir
+	}
 	var err error
 	if cfg.Capacity, err = scope.Capacity(); err == nil && scope.CPUs == "" {
 		cfg.Machine, err = cgroup.Find("/")

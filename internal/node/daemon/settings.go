@@ -48,7 +48,7 @@ type Settings struct {
 	Visible      []string `group:"Containers" placeholder:"PATH" help:"Other files and folders that such commands may read, and any container may mount, if its user may; / for all."`
 	Shared       []string `group:"Containers" placeholder:"DIR" help:"Folders that such commands may write to, and any container may mount, if its user may."`
 	Containerd   string   `group:"Containers" placeholder:"SOCKET" help:"containerd's socket, usually /run/containerd/containerd.sock. Without it, images are refused."`
-	ImageDir     string   `group:"Containers" default:"/var/lib/containerd" placeholder:"DIR" help:"With --containerd: its root, whose disk must keep --disk-reserve free too (default: ${default})."`
+	ImageDir     string   `group:"Containers" default:"/var/lib/containerd" placeholder:"DIR" help:"With --containerd or --lent-pods: containerd's root, whose disk must keep --disk-reserve free too (default: ${default})."`
 	Images       []string `group:"Containers" placeholder:"PATTERN" help:"The images that may run, by full name, such as registry.example/team/ or docker.io/library/alpine:*. With none, any may."`
 	Network      string   `group:"Containers" default:"private" enum:"private,tun,host" help:"private gives each container a network of its own, with a way out. tun does that without veth or nftables, and is slower. host shares the node's, with its ports and its loopback (default: ${default})."`
 	Pids         int      `group:"Containers" default:"4096" help:"The most processes and threads in one container (default: ${default})."`

@@ -50,6 +50,7 @@ type Config struct {
 	StateDir    string      // Where batch writes, and where the Source keeps what it has learned.
 	RunDir      string      // Where sublet-nri says that it is connected.
 	ImageDir    string      // Where batch's images are. Empty if it has none.
+	RuntimeDir  string      // containerd's root on the machine. Empty unless the node takes lent pods.
 	DiskReserve grant.Bytes // To keep free there, above the thresholds.
 	ReadOnly    bool        // Keep nothing.
 
@@ -169,7 +170,7 @@ func (s *Source) Find() (found linux.Findings, err error) {
 		return found, err
 	}
 	groups, watch := s.pods.list()
-	found.Services, found.Watch, found.Closed = s.services(groups), watch, s.imagesFull(limits)
+	found.Services, found.Watch, found.Closed = s.services(groups), watch, s.otherDiskFull(limits)
 	if !linux.NRIConnected(s.cfg.RunDir) {
 		found.Unhooked = []linux.Unhooked{{Name: "a pod", Request: s.cfg.Capacity, Fix: nriFix}}
 	}
@@ -227,19 +228,6 @@ func (s *Source) floor(t thresholds) (linux.Floor, error) {
 // onDisk takes the highest threshold of any of the kubelet's file systems, as a disk may be any of them.
 func (t thresholds) onDisk(disk *unix.Statfs_t) (grant.Bytes, int64) {
 	return grant.Bytes(t.Disk.of(int64(disk.Blocks * uint64(disk.Bsize)))), t.Inodes.of(int64(disk.Files))
-}
-
-// imagesFull stops batch from pulling images onto a disk where the kubelet is close to a threshold.
-func (s *Source) imagesFull(t thresholds) string {
-	if s.cfg.ImageDir == "" || linux.SameDisk(s.cfg.ImageDir, s.cfg.StateDir) { // The floor covers that one.
-		return ""
-	}
-	disk, err := statDisk(s.cfg.ImageDir)
-	if err != nil {
-		return err.Error()
-	}
-	bytes, files := t.onDisk(disk)
-	return linux.Floor{Disk: bytes + s.cfg.DiskReserve, Files: files}.Breach(linux.Nearest(s.cfg.ImageDir))
 }
 
 func statDisk(dir string) (*unix.Statfs_t, error) {

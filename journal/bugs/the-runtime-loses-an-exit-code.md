@@ -1,6 +1,6 @@
 # A container that succeeded while containerd was down was restarted
 
-**Found by** [the audit of lent pods](../designs/auditing-lent-pods.md). The restart is fixed. The lost result is open, as `runtime-loses-an-exit-code`.
+**Found by** [the audit of lent pods](../designs/auditing-lent-pods.md). The restart is fixed, and so is the lost result in the usual case. The rest is open, as `runtime-loses-an-exit-code`.
 
 **Cause.** As containerd 2.4.3 starts, `shouldCleanupShim` reaps each shim that has no process, with the code that it holds. `loadContainer` then gives 255, and the kubelet restarts the container under `OnFailure`. An ordinary pod has the same fault.
 
@@ -8,11 +8,26 @@
 
 **Not chosen.** To refuse every restart whose exit the plugin missed would cost a pod at an upgrade of the plugin. To refuse every restart after a 0 would hide from a Job that a liveness probe had failed.
 
-**Left.** The pod's controller replaces it, so the work may still run twice, in two pods. Neither of these was built:
+## Keeping the result
 
-- The node could learn the code from the kernel's process events, but NRI has no way to give it to the runtime.
-- A stray process in the container's cgroup would keep the shim from being reaped. It would have to be there before containerd dies, so always, and runc can't remove a cgroup that has one.
+After that fix the pod's controller still replaced it, so the work ran twice, and the audit's judge had to excuse a `node_fault`.
 
-**Cost.** A pod that truly fails while containerd is down is replaced, and not restarted. The plugin now hears of every container's exit.
+| Option | Outcome |
+| --- | --- |
+| Learn the code from the shim or the kernel, and write the pod's status | Not built. NRI can't give the runtime a code, so the agent, the adapter and the chart would all have to overrule the kubelet |
+| Write the code into containerd's own status file | Not built. It is another program's private state |
+| **A process in the container's cgroup, while the runtime is away** | Chosen. containerd then keeps the shim, and reads the true code itself |
 
-**Tests.** `TestAContainerThatMayHaveSucceededUnseenIsNotRestarted`, and `TestEndsThatAreNotAPodsOwn`, which also shows what is left.
+**A wrong guess** had ruled the last out: that the process must be there before containerd dies. It need only be there before containerd starts.
+
+**The first try cut the log.** The codes were right, 0 and 7, but a line written meanwhile was missing: the shim closes its FIFOs at the exit, and so drops what is unread. That would have been a success with a cut log.
+The plugin now holds them open, and appends what is left once containerd is back. To hold a writing end would have let containerd read it, but would hang its start if the plugin froze.
+
+**Only in systemd's scopes.** From what we know of runc 1.2, which was not run, a stray process fails its removal of a plain cgroup. containerd would then call the state unknown, and a kubelet restarts such a container even under `Never`.
+For the same reason the gate now guards containers under `Never` too.
+
+**Left.** The code is lost with the cgroupfs driver, for an init container, while the plugin is down too, and if containerd dies between an exit and storing it. The pod then ends as `NodeFault`. The judge no longer excuses that.
+
+**Cost.** A pod under `OnFailure` that truly fails while containerd is down is replaced, and not restarted. The plugin hears of every container's exit. During an outage it has one stopped process and two files for each container.
+
+**Tests.** `TestAContainerThatMayHaveSucceededUnseenIsNotRestarted`, `TestAPlaceholderNeverRunsAndGoesWhenItIsNotWanted`, `TestOutputThatTheRuntimeWillNeverReadEndsTheNewestLog`, and `TestEndsThatAreNotAPodsOwn`, which also shows what is left.

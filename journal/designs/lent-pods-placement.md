@@ -29,7 +29,7 @@ says that its id runs. Rule 1 stays whole: a pod gets another id only after a re
 A gate can be lifted only once, so a wrong guess leaves a pod with the scheduler for good. Two things keep that rare. The adapter watches Nodes, and applies selectors and taints with Kubernetes' own library: otherwise
 a tainted node, being the emptiest, would draw every offer. And the scheduler's last list stands for 15 s for all pods of the same wishes, so that they keep their gates while those nodes are full.
 
-"No room" is sent to the scheduler as an error, which it retries with a backoff. As far as we know its queue, a pod that an extender finds unschedulable waits for the five-minute flush. That was not run.
+"No room" is sent to the scheduler as an error, which it retries with a backoff. We had thought that a pod which an extender finds unschedulable waits for the five-minute flush. [In 1.34 any event wakes it](../bugs/a-tied-pod-was-retried.md).
 
 ## Figures
 
@@ -88,4 +88,4 @@ node admits no other pod until the scheduler has come, or 15 s have passed.
 
 ## Left open
 
-- A pod that is tied by a volume to a full node is retried every 8 s, with no write, but each try filters every Node. Thousands of those would slow the scheduler.
+- A pod that is tied by an unbound claim to a full node is retried every 8 s, with no write, but each try filters every Node. Thousands of those would slow the scheduler.

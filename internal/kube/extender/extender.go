@@ -26,8 +26,8 @@ type Extender interface {
 
 // Handler serves the verbs filter and bind, for a scheduler that has nodeCacheCapable set.
 //
-// That no node has room is sent as an error, and not as an empty list. The scheduler tries a pod that an extender found
-// unschedulable only every five minutes, since no event in the cluster tells it of new room.
+// That no node has room is sent as an error, and not as an empty list. In a still cluster, the scheduler tries a pod that an
+// extender found unschedulable only every five minutes, since no event tells it of new room.
 func Handler(e Extender) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST /filter", verb(func(ctx context.Context, call *extenderv1.ExtenderArgs) (any, error) {

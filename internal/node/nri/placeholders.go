@@ -43,7 +43,7 @@ func (p *Plugin) keepResults(ctx context.Context) (release func()) {
 }
 
 // place gives join a process that is stopped before its first instruction. It needs next to no memory, and has no handler for SIGTERM.
-// It is not started in its cgroup, since batch's limits would then hold the plugin up.
+// It is not started in its cgroup, since batch's limits would then hold the plugin up. The caller must keep its thread.
 func place(ctx context.Context, alive *sync.WaitGroup, join func(pid int) error) (err error) {
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", "-h") // If anything wakes it, it exits.
 	cmd.Args[0], cmd.Env = "sublet-placeholder", []string{}

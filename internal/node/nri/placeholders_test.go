@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +18,8 @@ import (
 )
 
 func TestAPlaceholderNeverRunsAndGoesWhenItIsNotWanted(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	for _, refusal := range []error{nil, errors.New("the container has exited")} {
 		ctx, release := context.WithCancel(t.Context())
 		var alive sync.WaitGroup

@@ -11,10 +11,11 @@ import (
 //
 // The news of a kill can come long after the error that it caused, as that of a dead node does. So an error that would
 // fail the group is left undecided while the other members are stopped, which a failure would need anyway. If one of
-// them turns out to have been killed, all run again. Otherwise each end counts as it is.
+// them turns out to have been killed or refused, all run again. Otherwise each end counts as it is.
 type blame struct {
 	killedAt  mono.Time      // When a member was last killed. A new leader estimates it.
 	lost      map[*task]bool // The members that were killed about then, or excused since. A start of the whole group empties it.
+	refused   map[*task]bool // The members that were refused since their last end. A new leader has none.
 	retried   []retriedError // Those of the last mendWithin, and perhaps more. A new leader has none.
 	undecided int            // Members. Only [task.setUndecided] changes it.
 }
@@ -73,8 +74,13 @@ func isError(end container.End) bool { return end.Reason == container.Exited && 
 // endedByGroup takes the end of a task's container, and reports whether that followed from the loss of another member:
 // the scheduler stopped it, or it exited with an error soon after a kill. It then runs again as if it had been killed itself.
 func (c *Core) endedByGroup(now mono.Time, t *task, r *container.Record) bool {
-	switch g, end := t.job.group, r.End; {
-	case g == nil || t.cancelling || isCancel(r):
+	g := t.job.group
+	if g == nil {
+		return false
+	}
+	delete(g.refused, t)
+	switch end := r.End; {
+	case t.cancelling || isCancel(r):
 	case end.Reason.Disrupted() || end.Cause == container.CauseHugePages || t.mayGrow(r):
 		g.noteKill(now, t)
 		c.giveRetriesBack(now, t)
@@ -88,8 +94,32 @@ func (c *Core) endedByGroup(now mono.Time, t *task, r *container.Record) bool {
 		}
 		g.noteLoss(t)
 		return true
+	case isError(end) && t.Container == r.ID && c.lacksRefusedMember(g):
+		c.stopGroup(g)
+		return true
 	}
 	return false
+}
+
+// noteRefusal is for a task whose node did not start it. Its peers may have given up waiting for it.
+func (c *Core) noteRefusal(now mono.Time, t *task) {
+	g := t.job.group
+	if g == nil || t.cancelling {
+		return
+	}
+	if g.refused == nil {
+		g.refused = map[*task]bool{}
+	}
+	g.refused[t] = true
+	c.excuseUndecided(now, g)
+}
+
+// lacksRefusedMember reports whether one has no container, though no error of its own accounts for that.
+func (c *Core) lacksRefusedMember(g *group) (lacks bool) {
+	c.eachTaskOf(g.job, func(t *task) {
+		lacks = lacks || t.phase.queued() && !t.cancelling && (g.refused[t] || t.tries == nil || !isError(t.End))
+	})
+	return lacks
 }
 
 // lacksEnd reports whether a task's last container is gone, and no end of it has counted.

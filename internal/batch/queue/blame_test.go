@@ -124,3 +124,54 @@ func TestATakeoverSparesAGroupWhoseUndecidedMemberWasCancelled(t *testing.T) {
 	w.run(10 * time.Second)
 	w.wantRunning(group, group+2)
 }
+
+// launchWithOneAnswer has only a new group's first member reach its node. It returns the request of the second.
+func (w *storedWorld) launchWithOneAnswer() (group TaskID, second func()) {
+	w.settle()
+	group = w.array(2, together)
+	for w.task(group).State != Starting {
+		w.deliver()
+		w.hear()
+		w.save()
+		w.step()
+	}
+	second, w.inbound = w.inbound[1], w.inbound[:1]
+	w.deliver()
+	w.hear()
+	return group, second
+}
+
+func TestAMembersErrorIsExcusedByAPeerThatWasRefused(t *testing.T) {
+	for name, between := range map[string]func(*storedWorld){"nothing": func(*storedWorld) {}, "a takeover": (*storedWorld).failOver} {
+		t.Run(name, func(t *testing.T) {
+			w := newStoredWorld(t, 2)
+			group, second := w.launchWithOneAnswer()
+			w.refuse = container.Overloaded
+			second()
+			w.settle()
+			between(w)
+			w.SetPaused(true)
+			w.settle()
+			w.exit(1, group)
+			w.SetPaused(false)
+			w.refuse = 0
+			w.settleFor(2 * mendWithin)
+			w.wantRunning(group, group+1)
+			w.exit(1, group)
+			w.settle()
+			w.want(group, Failed, 1)
+		})
+	}
+}
+
+func TestAMembersErrorIsExcusedByARefusalThatIsHeardOfLater(t *testing.T) {
+	w := newStoredWorld(t, 2)
+	group, second := w.launchWithOneAnswer()
+	w.end(w.running()[0], container.Exited, 1)
+	w.runWithSilentNodes(time.Second)
+	w.refuse = container.Overloaded
+	second()
+	w.refuse = 0
+	w.settleFor(2 * mendWithin)
+	w.wantRunning(group, group+1)
+}

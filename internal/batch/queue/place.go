@@ -126,5 +126,6 @@ func (c *Core) refused(now mono.Time, t *task, why container.Refusal) {
 		c.disallow(now, t, c.link.Node(t.Node))
 	}
 	t.Container, t.Node = "", ""
+	c.noteRefusal(now, t)
 	c.runAgain(now, t)
 }

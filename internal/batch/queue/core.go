@@ -123,6 +123,7 @@ func (c *Core) Lead(now, born mono.Time, changes uint64) {
 	c.born = born
 	c.guessVouched(changes)
 	c.resumeRevivals()
+	c.markUnfinished(now)
 	for _, t := range sorted(maps.Values(c.collecting), func(*task) bool { return true }) {
 		c.addExit(now, t)
 	}

@@ -38,6 +38,8 @@ var ErrNoRetry = errors.New("it can't be retried")
 type Stored interface {
 	// Job returns a listed job, or ErrNoJob.
 	Job(id TaskID) (*pb.JobRow, error)
+	// ListJobs returns some of the jobs that a request asks for, and where to go on, which is zero at the end.
+	ListJobs(m *pb.ListJobsRequest, limit int, scope string) (jobs []*pb.Job, next uint64, err error)
 	// HadRetry reports whether a job's row has ever had a key of RetryJob.
 	HadRetry(job TaskID, key string) (bool, error)
 	// Dependants returns some of the jobs that were submitted to wait for one, and where to go on, which is zero at the end.

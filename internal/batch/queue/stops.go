@@ -48,6 +48,7 @@ func (c *Core) heedCancel(t *task, r *container.Record) {
 		return
 	}
 	if !t.cancelling {
+		t.dismissed = t.job.Listed
 		c.markCancelling(t)
 		c.note(t)
 	}

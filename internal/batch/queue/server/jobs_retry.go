@@ -98,8 +98,44 @@ func (t *term) withFinalJobs(read func(*store.Store) error, f func(mono.Time)) e
 	return t.durably(context.WithoutCancel(t.ctx), f) // A caller that gives up must not let the next one read before this is stored.
 }
 
+// dismissUnmarked marks the tasks that a leader of 0.4.0 cancelled by their ids.
+func (t *term) dismissUnmarked() error {
+	var tasks []queue.Task
+	t.finalJobs.Lock()
+	err := t.replica.read(func(s *store.Store) (err error) {
+		tasks, err = queue.ReadUnmarked(s, t.wasOlder)
+		return err
+	})
+	t.finalJobs.Unlock()
+	if err != nil {
+		return t.readFailed(err)
+	}
+	for len(tasks) > 0 && t.ctx.Err() == nil {
+		switch err := t.dismiss(tasks[0].ID); {
+		case errors.Is(err, ErrStandby):
+			_ = mono.Sleep(t.ctx, settlePause) // The loop sees the term's end.
+		case err != nil && !errors.Is(err, queue.ErrNotFound):
+			return t.readFailed(err)
+		default:
+			tasks = tasks[1:]
+		}
+	}
+	return nil
+}
+
+// readFailed returns why a term ends that could not read the store.
+func (t *term) readFailed(err error) error {
+	if t.leads() {
+		return t.options.damaged(err)
+	}
+	return errDeposed
+}
+
 // keepReviving reads the final tasks and jobs that the Core is to revive.
 func (t *term) keepReviving() error {
+	if err := t.dismissUnmarked(); err != nil {
+		return err
+	}
 	var revivals []*queue.Revival
 	signal(t.revivals) // An earlier leader may have left some.
 	for t.ctx.Err() == nil {
@@ -122,10 +158,8 @@ func (t *term) keepReviving() error {
 		case errors.Is(err, ErrStandby): // A lone scheduler may get its pool back.
 			revivals, stuck = nil, true
 			signal(t.revivals)
-		case err != nil && t.leads():
-			return t.options.damaged(err)
 		case err != nil:
-			return errDeposed
+			return t.readFailed(err)
 		}
 		if stuck {
 			_ = mono.Sleep(t.ctx, settlePause) // The loop sees the term's end.

@@ -51,6 +51,7 @@ type term struct {
 	cramped   chan struct{} // A submission was refused for want of disk.
 	revivals  chan struct{} // A job is being retried.
 	finalJobs sync.Mutex    // See withFinalJobs.
+	wasOlder  bool          // The last leader may have been of 0.4.0.
 	estimates estimates
 	keys      keys
 	unproven  atomic.Bool // The alarm that is yet to be logged is only a doubt.
@@ -82,6 +83,7 @@ func (s *Scheduler) newTerm(number uint64, core *queue.Core, head *pb.Head) (*te
 		urgent: make(chan struct{}, 1), hungry: make(chan struct{}, 1), nextSave: make(chan struct{}), waiters: waiters{},
 		cramped: make(chan struct{}, 1), revivals: make(chan struct{}, 1), keys: keys{claimed: map[string]chan struct{}{}},
 	}
+	t.wasOlder = head.GetFormat() <= store.Format2
 	t.ctx, t.end = context.WithCancelCause(context.Background())
 	t.ids.set(mono.Now(), time.Now(), core.NextID())
 	core.SetClock(mono.Now(), time.Now())

@@ -15,12 +15,19 @@ type early struct {
 	aheadOfTurn []*aheadOfTurn        // By id, so each comes after those that it awaits.
 	aheadByJob  map[*job]*aheadOfTurn // The same.
 	givenUp     []givenUp             // Oldest first.
+	endsRead    int                   // While some job was ahead.
+	latestEnd   map[TaskID]int        // What endsRead was at the last of those of each job.
+}
+
+type heldEnd struct {
+	ending
+	number int // See endsRead.
 }
 
 // aheadOfTurn is a job that has had a container, though it awaits an open one, or is doomed.
 type aheadOfTurn struct {
 	job  *job
-	ends []ending // They have yet to count, so the next session reads them again.
+	ends []heldEnd // They have yet to count, so the next session reads them again.
 }
 
 // givenUp is an early container. It is stopped once that is stored, since a ledger that is not yet upgraded keeps no reason.
@@ -79,6 +86,39 @@ func (c *Core) noteIfAhead(j *job) *aheadOfTurn {
 	return a
 }
 
+// noteOrder takes each end in the ledger's order.
+func (e *early) noteOrder(t *task, r *container.Record) {
+	if len(e.aheadOfTurn) == 0 {
+		e.latestEnd = nil
+		return
+	}
+	if e.endsRead++; e.latestEnd == nil {
+		e.latestEnd = map[TaskID]int{}
+	}
+	if t.job.Listed && r.State == container.Ended && !t.hasCounted(r.ID) && t.phase != collecting { // See endStray.
+		e.latestEnd[t.job.ID] = e.endsRead
+	}
+}
+
+// markOvertaken marks as early the ends that one of an awaited job has followed. An earlier restore has repeated that job.
+// A step that was to follow any outcome may have come before a retry instead, so its end stands unless it was repeated too.
+func (c *Core) markOvertaken(a *aheadOfTurn) {
+	var needed, awaited int
+	for _, id := range a.job.row.GetAwaited() {
+		latest := c.latestEnd[TaskID(id)]
+		if awaited = max(awaited, latest); !slices.Contains(a.job.row.GetJob().GetAfterAny(), id) {
+			needed = max(needed, latest)
+		}
+	}
+	endedAgain := map[*task]bool{}
+	for i, e := range slices.Backward(a.ends) {
+		if t := c.taskOf(e.ID); t != nil && e.State == container.Ended {
+			a.ends[i].early = e.number < needed || e.number < awaited && (e.ranAgain || endedAgain[t])
+			endedAgain[t] = true
+		}
+	}
+}
+
 // judgeAhead decides on each job that is ahead of its turn, once that can be done.
 func (c *Core) judgeAhead(now mono.Time) {
 	known := map[*job]bool{}
@@ -91,11 +131,12 @@ func (c *Core) judgeAhead(now mono.Time) {
 		}
 		c.aheadOfTurn = slices.Delete(c.aheadOfTurn, i, i+1)
 		delete(c.aheadByJob, a.job)
+		c.markOvertaken(a)
 		for _, e := range a.ends {
 			c.inTurn(now, func(now mono.Time) {
 				if t := c.taskOf(e.ID); t != nil {
-					e.early = isEarly && (outcome(e.End) != Cancelled || isOwnStop(e.Record) && !t.cancelling)
-					c.countEnd(now, t, e)
+					e.early = (e.early || isEarly) && (outcome(e.End) != Cancelled || isOwnStop(e.Record) && !t.cancelling)
+					c.countEnd(now, t, e.ending)
 				}
 			})
 		}

@@ -312,3 +312,47 @@ func TestARestoreRepeatsNoCleanUpOfAJobThatDoesNotRunAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondRestoreCountsNoAttemptThatTheFirstFoundEarly(t *testing.T) {
+	for name, c := range map[string]struct {
+		follows  func(...TaskID) func(*pb.SubmitJobRequest)
+		repeated bool
+	}{"a step": {after, true}, "a step that waits for room": {after, false}, "a clean-up": {afterAny, true}} {
+		t.Run(name, func(t *testing.T) {
+			w := newStoredWorld(t, 3)
+			first := w.array(1, nil)
+			second := w.array(1, c.follows(first))
+			restore := w.runLast([]TaskID{first, second})
+			early := w.running()[0]
+			w.exit(0, second)
+			w.ends[0] = container.Record{ID: "forgotten", State: container.Ended}
+			restore()
+			w.settle()
+			w.SetPaused(!c.repeated)
+			if w.exit(0, first); c.repeated {
+				w.runInTurn(second)
+			}
+			if restore(); !c.repeated {
+				w.runInTurn(second)
+			}
+			if w.settle(); w.task(second).State != Succeeded || w.task(second).Last == early || len(w.order) != 4 {
+				t.Errorf("after %v: %+v", w.order, w.task(second))
+			}
+		})
+	}
+}
+
+func TestARestoreRepeatsNoCleanUpThatAFinishedRetryFollowed(t *testing.T) {
+	w := newStoredWorld(t, 3)
+	first := w.array(1, nil)
+	cleanUp := w.array(1, afterAny(first))
+	w.settle()
+	restore := w.backUpQueue()
+	w.exit(1, first)
+	w.runInTurn(cleanUp)
+	must(0, w.retry(first))
+	w.runInTurn(first)
+	restore()
+	w.settle()
+	w.want(cleanUp, Succeeded, 0)
+}

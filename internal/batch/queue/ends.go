@@ -22,8 +22,9 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 		return
 	}
 	ranAgain := c.ranAgain(t, r.ID)
-	if ahead := c.noteIfAhead(t.job); ahead != nil {
-		ahead.ends = append(ahead.ends, ending{Record: new(*r), ranAgain: ranAgain})
+	ahead := c.noteIfAhead(t.job)
+	if c.noteOrder(t, r); ahead != nil {
+		ahead.ends = append(ahead.ends, heldEnd{ending{Record: new(*r), ranAgain: ranAgain}, c.endsRead})
 	} else {
 		c.countEnd(now, t, ending{Record: r, ranAgain: ranAgain})
 	}

@@ -1,4 +1,5 @@
-# What `sublet kube` may do, for the default pool. For another pool, add its Node, sublet-POOL, to each resourceNames.
+# What `sublet kube` may do, for the default pool. For another pool, add its Node, sublet-POOL, to each resourceNames, and to
+# the list in onTheNode.
 apiVersion: v1
 kind: Namespace
 metadata:
@@ -79,10 +80,13 @@ spec:
       expression: >-
         request.kind.kind == 'Pod' && request.operation == 'UPDATE' && !has(oldObject.spec.nodeName) &&
         oldObject.metadata.?ownerReferences.orValue([]).exists(o, o.kind == 'DaemonSet') && !oldObject.spec.schedulerName.startsWith('sublet')
+    - name: onTheNode # No kubelet answers for such a pod, whatever its scheduler.
+      expression: request.kind.kind == 'Pod' && oldObject.spec.?nodeName.orValue('') in ['sublet']
     - name: owner
       expression: >-
         variables.unboundDaemon ?
           oldObject.spec.affinity.nodeAffinity.requiredDuringSchedulingIgnoredDuringExecution.nodeSelectorTerms[0].matchFields[0].values[0] :
+        variables.onTheNode ? oldObject.spec.nodeName :
         request.kind.kind == 'Pod' ? oldObject.spec.schedulerName :
         request.kind.kind == 'Binding' ? object.target.name : object.metadata.name
   validations:

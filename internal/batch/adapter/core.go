@@ -45,15 +45,16 @@ type ledger interface {
 //  4. A restore of etcd brings finished pods back. It takes the stored cursor back too, and then the session is ended
 //     for rule 3 to apply. Until a cursor past its end is stored, a pod is remembered instead.
 type core struct {
-	session string    // Its word, for ids.
-	touch   func(uid) // Says that a pod's fate has changed. It must not block.
-	lines   *lines
-	pods    map[uid]*pod
-	spent   map[uid]uint64 // See rule 4: pods that were forgotten, and how far the ends had been read then.
-	paused  bool
-	needs   needs
-	signals signals
-	finder  session.Finder
+	session    string    // Its word, for ids.
+	touch      func(uid) // Says that a pod's fate has changed. It must not block.
+	lines      *lines
+	pods       map[uid]*pod
+	spent      map[uid]uint64 // See rule 4: pods that were forgotten, and how far the ends had been read then.
+	paused     bool
+	precedence precedence
+	needs      needs
+	signals    signals
+	finder     session.Finder
 	lending
 
 	listed, settled  bool         // The pods are all known; and so are the ends, and each pod was looked at since.
@@ -74,7 +75,7 @@ func newCore(now mono.Time, opened *api.Opened, touch func(uid)) *core {
 	from := grant.Cursor{Cluster: opened.Session.Cluster, Seq: opened.Confirmed.Seq}
 	c := &core{
 		session: opened.Session.Word(), touch: touch, lines: newLines(), pods: map[uid]*pod{}, spent: map[uid]uint64{}, needs: needs{}, signals: newSignals(),
-		confirmed: from, read: from, lending: newLending(),
+		confirmed: from, read: from, lending: newLending(), precedence: precedence{},
 	}
 	if opened.Head.Seq > 0 || len(opened.Unfinished) > 0 {
 		c.unseenUntil = now.Add(retry.OtherNodesPatience)
@@ -155,6 +156,7 @@ func (c *core) review(now mono.Time, p *pod) {
 		c.stopIfDue(now, p)
 	case !p.wanted:
 		c.lines.remove(p)
+		c.precedence.remove(p)
 		c.withdraw(now, p)
 		p.release()
 		if delete(c.pods, p.uid); p.stage == ended {
@@ -179,6 +181,7 @@ func (c *core) stopIfDue(now mono.Time, p *pod) {
 
 func (c *core) finish(now mono.Time, p *pod, f fate) {
 	c.lines.remove(p)
+	c.precedence.remove(p)
 	c.withdraw(now, p)
 	p.fate, p.spec = f, nil
 	c.account(p)
@@ -208,6 +211,7 @@ func (c *core) settle(now mono.Time) {
 				c.finish(now, p, fate{stage: lost})
 			}
 		}
+		c.precedence.add(p)
 		c.review(now, p)
 	}
 }
@@ -251,7 +255,7 @@ func (c *core) place(now mono.Time, l ledger, more func() bool) {
 		if !ok {
 			break
 		}
-		if !l.Admits(p.spec.Request.Add(c.lines.allKept)) { // Room that is kept counts toward the pool's total too.
+		if c.precedence.holdsBack(p) || !l.Admits(p.spec.Request.Add(c.lines.allKept)) { // Room that is kept counts toward the pool's total too.
 			c.changed(now, l.Nodes()[index])
 			c.lines.putBack(p)
 			break
@@ -328,6 +332,7 @@ func (c *core) refused(now mono.Time, p *pod, why container.Refusal) {
 		c.finish(now, p, fate{stage: lost})
 	case p.inherited():
 		p.spec = nil
+		c.precedence.add(p)
 		c.enqueue(p)
 		c.touch(p.uid)
 	default:
@@ -362,6 +367,6 @@ func (c *core) ended(now mono.Time, r *container.Record) {
 		}
 		p.take(c.pins[len(c.pins)-1])
 	}
-	c.finish(now, p, fate{stage: ended, container: r.ID, node: r.Node, end: c.signals.blame(p, r.End)})
+	c.finish(now, p, fate{stage: ended, container: r.ID, node: r.Node, end: c.signals.blame(p, r.End), forbidden: p.forbidden})
 	c.review(now, p)
 }

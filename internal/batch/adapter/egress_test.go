@@ -8,8 +8,14 @@ import (
 	"strings"
 	"testing"
 
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/kube/podspec"
 )
+
+const noEgress = `{"apiVersion": "networking.k8s.io/v1", "kind": "NetworkPolicyList",
+	"items": [{"metadata": {"name": "no-egress"}, "spec": {"podSelector": {}, "policyTypes": ["Egress"]}}]}`
 
 func TestAPolicyThatTheServersCacheLacksStillHoldsAPodBack(t *testing.T) {
 	current, rest := withAPod(t)
@@ -19,11 +25,32 @@ func TestAPolicyThatTheServersCacheLacksStillHoldsAPodBack(t *testing.T) {
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		_, _ = fmt.Fprint(w, `{"apiVersion": "networking.k8s.io/v1", "kind": "NetworkPolicyList",
-			"items": [{"metadata": {"name": "no-egress"}, "spec": {"podSelector": {}, "policyTypes": ["Egress"]}}]}`)
+		_, _ = fmt.Fprint(w, noEgress)
 	})))
 	_, err := lagging.build(t.Context(), current.objects["a"].Pod)
 	if !errors.As(err, new(*podspec.UnsupportedError)) || !strings.Contains(err.Error(), "no-egress") {
 		t.Error(err)
+	}
+}
+
+func TestAPolicyThatComesAfterAPodsStartStopsIt(t *testing.T) {
+	term, k := withAPod(t)
+	c, w := term.core, newWorld(t, 0)
+	c.prepared(w.now, "a", testSpec, 0)
+	c.changed(w.now, &w.node)
+	c.ready(w.now, w)
+	id := w.unsent[0]
+	for _, limited := range []bool{false, true} {
+		k.noEgress.Store(limited)
+		term.checkEgress()
+		c.ready(w.now, w)
+		if stopped := w.records[id] != nil && w.records[id].Stopping; stopped != limited {
+			t.Fatalf("with limited=%t, stopped is %t", limited, stopped)
+		}
+	}
+	c.ended(w.now, &container.Record{ID: id, State: container.Ended, End: container.End{Reason: container.Stopped}})
+	f, _ := c.fateOf("a")
+	if s, _ := statusOf(pendingPod(), f, "default", metav1.Now()); s.Reason != unsupportedReason || !strings.Contains(s.Message, "no-egress") {
+		t.Errorf("it shows as %s: %s", s.Reason, s.Message)
 	}
 }

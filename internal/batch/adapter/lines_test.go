@@ -64,7 +64,7 @@ func TestRoomIsKeptForAHigherPodWhileItsSpecIsBuiltAgain(t *testing.T) {
 	urgent.Priority = 1
 	prepare := func(spec *container.Spec, ids ...uid) {
 		for _, id := range ids {
-			w.core.seen(w.now, id, facts{bound: true})
+			w.core.seen(w.now, id, facts{bound: true, priority: spec.Priority})
 			w.core.prepared(w.now, id, spec, 0)
 			w.core.ready(w.now, w)
 		}
@@ -93,6 +93,10 @@ func TestRoomIsKeptForAHigherPodWhileItsSpecIsBuiltAgain(t *testing.T) {
 	prepare(&urgent, "high2", "high1")
 	expect("high2", "high1")
 	news(specLife) // One whose spec can't be built holds no room for long.
+	for range mostTriesAhead {
+		w.core.tried("stuck")
+	}
+	news(0)
 	prepare(testSpec, "low")
 	expect("high2", "high1", "low")
 }

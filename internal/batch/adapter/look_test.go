@@ -14,15 +14,20 @@ import (
 
 // kubernetes is an API server with a Node and its Lease. It counts writes to the Lease.
 type kubernetes struct {
-	cordoned       atomic.Bool
-	cursor, writes atomic.Int32
-	second         atomic.Int32 // Of the last renewal.
-	otherCluster   atomic.Bool
+	cordoned                atomic.Bool
+	cursor, writes          atomic.Int32
+	second                  atomic.Int32 // Of the last renewal.
+	otherCluster            atomic.Bool
+	tainted, noEgress, down atomic.Bool
 }
 
 func (k *kubernetes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	switch {
+	case k.down.Load():
+		w.WriteHeader(http.StatusServiceUnavailable)
+	case k.noEgress.Load() && strings.HasSuffix(r.URL.Path, "/networkpolicies"):
+		_, _ = fmt.Fprint(w, noEgress)
 	case strings.Contains(r.URL.Path, "/leases/"):
 		if r.Method != http.MethodGet {
 			k.writes.Add(1)
@@ -31,10 +36,12 @@ func (k *kubernetes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			"metadata": {"name": "sublet", "annotations": {%q: "v1 1 %d", %q: %q}}}`,
 			k.second.Load(), cursorAnnotation, k.cursor.Load(), sessionAnnotation, map[bool]string{false: "v1 1 5", true: "v1 2 1"}[k.otherCluster.Load()])
 	case strings.Contains(r.URL.Path, "/nodes/"):
-		_, _ = fmt.Fprintf(w, `{"apiVersion": "v1", "kind": "Node", "metadata": {"name": "sublet", "labels": {"%spool": ""}}, "spec": {"unschedulable": %t}}`, Domain, k.cordoned.Load())
+		_, _ = fmt.Fprintf(w, `{"apiVersion": "v1", "kind": "Node", "metadata": {"name": "sublet", "labels": {"%spool": ""}}, 
+			"spec": {"unschedulable": %t, "taints": [{"key": %q, "effect": "NoSchedule"}, {"key": %q, "effect": "NoSchedule"}]}}`,
+			Domain, k.cordoned.Load(), lentTaint, map[bool]string{false: corev1.TaintNodeUnreachable, true: "repairs"}[k.tainted.Load()])
 	case strings.Contains(r.URL.Path, "/pods/"):
 		_, _ = fmt.Fprint(w, `{"apiVersion": "v1", "kind": "Pod"}`)
-	case strings.Contains(r.URL.Path, "/services/"):
+	case strings.Contains(r.URL.Path, "/services/"), strings.Contains(r.URL.Path, "/secrets/"):
 		w.WriteHeader(http.StatusNotFound)
 	case strings.HasSuffix(r.URL.Path, "/services"):
 		_, _ = fmt.Fprint(w, `{"apiVersion": "v1", "kind": "ServiceList"}`)
@@ -89,6 +96,17 @@ func TestATermWhoseLeaseGoesBackStartsNothingAndLeavesTheCursor(t *testing.T) {
 				t.Errorf("after %s and %s (%v), the term's end is %v, the pod's stage %d, and the Lease was written %d times",
 					what, first, err, term.ctx.Err(), term.core.pods["a"].stage, k.writes.Load())
 			}
+		}
+	}
+}
+
+func TestAnOperatorsTaintHoldsThePodsThatDoNotTolerateIt(t *testing.T) {
+	for tolerated, want := range map[string]stage{"repairs": queued, "other": unprepared} {
+		term, k := withAPod(t)
+		k.tainted.Store(true)
+		term.objects["a"].Spec.Tolerations = []corev1.Toleration{{Key: tolerated, Operator: corev1.TolerationOpExists}}
+		if err := term.sync("a"); term.core.pods["a"].stage != want {
+			t.Errorf("a pod that tolerates %s has the stage %d: %v", tolerated, term.core.pods["a"].stage, err)
 		}
 	}
 }

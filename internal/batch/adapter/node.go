@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	coordinationv1 "k8s.io/api/coordination/v1"
@@ -43,7 +44,8 @@ const (
 // virtualNode keeps the pool's Node alive. Without one, Kubernetes deletes the running pods within a minute.
 type virtualNode struct {
 	*term
-	begun sync.Once
+	begun  sync.Once
+	taints atomic.Pointer[[]corev1.Taint] // As last read. It is set once open has returned.
 
 	mu        sync.Mutex // Held across each look, so that an older one can't undo a newer.
 	resizedAt time.Time
@@ -99,6 +101,7 @@ func (n *virtualNode) tend() (grant.Cursor, error) {
 	if err != nil {
 		return grant.Cursor{}, err
 	}
+	n.taints.Store(&node.Spec.Taints)
 	var lent grant.Resources
 	var handled grant.Cursor
 	n.client.Do(func(_ mono.Time, s *session.Core) {
@@ -145,7 +148,7 @@ func (n *virtualNode) newNode() *corev1.Node {
 		ObjectMeta: metav1.ObjectMeta{Name: n.name, Labels: map[string]string{
 			Domain + "pool": n.options.Client.Pool, "type": "virtual-kubelet", corev1.LabelNodeExcludeBalancers: "true",
 		}},
-		Spec: corev1.NodeSpec{Taints: []corev1.Taint{{Key: Domain + "lent", Effect: corev1.TaintEffectNoSchedule}}},
+		Spec: corev1.NodeSpec{Taints: []corev1.Taint{{Key: lentTaint, Effect: corev1.TaintEffectNoSchedule}}},
 	}
 }
 

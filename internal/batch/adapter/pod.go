@@ -16,6 +16,7 @@ type uid string
 // facts is what Kubernetes says of a pod that is not finished.
 type facts struct {
 	bound, running, deleting bool
+	priority                 int32
 	work                     work
 }
 
@@ -43,6 +44,7 @@ type fate struct {
 	overdue   bool        // It has waited for remarkAfter.
 	lacks     grant.Bytes // The small pages for which it waits, if it does.
 	barred    string      // What some nodes do not allow, if it waits for another.
+	forbidden string      // Why it may no longer run, if that was found after its start.
 	container container.ID
 	node      string
 	end       container.End // Of a rejected pod, only the Detail.
@@ -52,25 +54,26 @@ type pod struct {
 	uid uid
 	facts
 	fate
-	wanted    bool // Kubernetes has it, and it is not finished.
-	stopping  bool
-	aside     bool            // It is queued, but in no line. See nodeFor.
-	spec      *container.Spec // Set while it is queued, offered or live. An inherited one has only its request.
-	builtAt   mono.Time
-	turn      *turn      // Set while its spec is built again, or it is offered.
-	only      grant.Arch // Zero if any will do.
-	ticket    placement.Ticket
-	team      placement.Team
-	charged   charge
-	lent      *lentPod    // Nil for a pod of the virtual Node.
-	nodeIndex int         // If attempts is set.
-	epoch     grant.Epoch // Of that node's link.
-	smallRoom grant.Bytes // What that node could hold in small pages.
-	signalled before
-	attempts  int
-	refusers  refusers
-	startedAt mono.Time // Zero unless this session saw it start.
-	pin       *pin
+	wanted     bool // Kubernetes has it, and it is not finished.
+	stopping   bool
+	aside      bool            // It is queued, but in no line. See nodeFor.
+	spec       *container.Spec // Set while it is queued, offered or live. An inherited one has only its request.
+	builtAt    mono.Time
+	triesAhead int        // See [precedence].
+	turn       *turn      // Set while its spec is built again, or it is offered.
+	only       grant.Arch // Zero if any will do.
+	ticket     placement.Ticket
+	team       placement.Team
+	charged    charge
+	lent       *lentPod    // Nil for a pod of the virtual Node.
+	nodeIndex  int         // If attempts is set.
+	epoch      grant.Epoch // Of that node's link.
+	smallRoom  grant.Bytes // What that node could hold in small pages.
+	signalled  before
+	attempts   int
+	refusers   refusers
+	startedAt  mono.Time // Zero unless this session saw it start.
+	pin        *pin
 }
 
 // inherited reports whether a live pod's container was asked for by an earlier session.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -124,7 +125,12 @@ func runningStatus(pod *corev1.Pod, f fate, now metav1.Time) (_ *corev1.PodStatu
 func finalStatus(pod *corev1.Pod, f fate, now metav1.Time) (_ *corev1.PodStatus, news event) {
 	d, v := newDraft(pod, now), verdictOf(f, pod.DeletionTimestamp != nil)
 	state := &corev1.ContainerStateTerminated{ExitCode: v.code, Reason: v.reason, Message: v.message, FinishedAt: now}
-	if was := d.container.State.Running; was != nil {
+	if ran := f.end.Usage; ran.Started != 0 {
+		state.StartedAt, state.FinishedAt = timeOf(ran.Started), timeOf(ran.Ended)
+		if d.StartTime == nil || state.StartedAt.Before(d.StartTime) {
+			d.StartTime = new(state.StartedAt)
+		}
+	} else if was := d.container.State.Running; was != nil {
 		state.StartedAt = was.StartedAt
 	} else if f.stage == ended {
 		state.StartedAt = now
@@ -143,6 +149,8 @@ func finalStatus(pod *corev1.Pod, f fate, now metav1.Time) (_ *corev1.PodStatus,
 	return d.PodStatus, news
 }
 
+func timeOf(t container.UnixMilli) metav1.Time { return metav1.NewTime(time.UnixMilli(int64(t))) }
+
 // verdict is an end in Kubernetes' words.
 type verdict struct {
 	phase           corev1.PodPhase
@@ -151,7 +159,7 @@ type verdict struct {
 	condition       corev1.PodConditionType // Set to true, if there is one.
 }
 
-const deletedReason = "Deleted"
+const deletedReason, unsupportedReason = "Deleted", "Unsupported"
 
 // verdictOf lets a pod succeed only if it exited by itself. One that exits 0 on SIGTERM has not done its work.
 func verdictOf(f fate, deleting bool) verdict {
@@ -159,12 +167,14 @@ func verdictOf(f fate, deleting bool) verdict {
 	v := verdict{phase: corev1.PodFailed, reason: kubeapi.ReasonOf(end.Reason), message: end.Detail, code: cmp.Or(end.ExitCode, killedCode)}
 	switch {
 	case f.stage == rejected:
-		v.reason, v.code, v.condition = "Unsupported", notStartedCode, Rejected
+		v.reason, v.code, v.condition = unsupportedReason, notStartedCode, Rejected
 	case f.stage == lost:
 		v.reason, v.condition = "ContainerLost", corev1.DisruptionTarget
 		v.message = "it may have run, but Sublet's ledger has no record of that, as after a restore from a backup"
 	case f.stage == deleted, end.Reason == container.Stopped && deleting:
 		v.reason = deletedReason
+	case end.Reason == container.Stopped && f.forbidden != "":
+		v.reason, v.message, v.condition = unsupportedReason, f.forbidden, Rejected
 	case end.Reason == container.Exited && end.ExitCode == 0:
 		v.phase, v.reason, v.code = corev1.PodSucceeded, "Completed", 0
 	case end.Reason == container.FailedToStart:

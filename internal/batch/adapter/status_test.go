@@ -85,3 +85,17 @@ func TestALogOptionThatWouldBeIgnoredIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndThatIsShownLateHasItsOwnTimes(t *testing.T) {
+	ran := container.Usage{Started: 1_700_000_000_000, Ended: 1_700_000_003_000}
+	shownRunning := pendingPod()
+	status, _ := statusOf(shownRunning, fate{stage: running}, "default", metav1.Now())
+	shownRunning.Status = *status
+	for _, pod := range []*corev1.Pod{pendingPod(), shownRunning} {
+		s, _ := statusOf(pod, fate{stage: ended, end: container.End{Reason: container.Exited, Usage: ran}}, "default", metav1.Now())
+		end := s.ContainerStatuses[0].State.Terminated
+		if end.StartedAt.Unix() != 1_700_000_000 || end.FinishedAt.Unix() != 1_700_000_003 || end.StartedAt.Before(s.StartTime) {
+			t.Errorf("the pod started at %v, and its container ran from %v to %v", s.StartTime, end.StartedAt, end.FinishedAt)
+		}
+	}
+}

@@ -43,16 +43,19 @@ func (t *term) sync(id uid) error {
 	case isLent(o.Pod):
 		return t.syncLent(ctx, o)
 	case kubeapi.Finished(o.Pod):
-		return t.wrote(o, t.api.Pods(o.Namespace).Delete(ctx, o.Name, metav1.DeleteOptions{
-			GracePeriodSeconds: new(int64(0)), Preconditions: &metav1.Preconditions{UID: &o.UID},
-		}))
-	case !known || len(o.Spec.SchedulingGates) > 0 && !f.stage.final():
+		return t.wrote(o, t.confirmDeletion(ctx, o.Pod))
+	case !known:
+		return nil
+	case len(o.Spec.SchedulingGates) > 0 && !f.stage.final():
+		t.countTry(id, nil)
 		return nil
 	case f.stage.live() && o.Spec.NodeName == "": // A restore of etcd has undone its binding.
 		return t.wrote(o, t.api.Bind(ctx, o.Pod, t.name, nil))
 	case f.stage == unprepared:
 		t.node.begin()
-		return t.prepare(ctx, o)
+		err := t.prepare(ctx, o)
+		t.countTry(id, err)
+		return err
 	case f.stage == lost:
 		if err := t.stillLeads(ctx); err != nil {
 			return err
@@ -83,20 +86,26 @@ func (t *term) prepare(ctx context.Context, o *object) error {
 	var spec *container.Spec
 	err := podspec.Check(o.Pod)
 	switch {
-	case err != nil && o.Spec.RestartPolicy == corev1.RestartPolicyAlways && metav1.GetControllerOfNoCopy(o.Pod) != nil:
-		return t.wait(ctx, o, "Unsupported", err.Error()) // A ReplicaSet would replace a failed pod at once, and for ever.
+	case err != nil && replacedWithoutEnd(o.Pod):
+		return t.wait(ctx, o, unsupportedReason, err.Error())
 	case err != nil:
 	case o.Spec.NodeName == "":
+		if taint, barred := t.node.bars(o.Pod); barred { // Once it is bound, one of NoExecute would have it deleted.
+			return t.waitBehind(ctx, o, taint)
+		}
 		if err = t.api.Bind(ctx, o.Pod, t.name, nil); !apierrors.IsForbidden(err) {
 			return t.wrote(o, err)
 		}
 		return t.wait(ctx, o, "NamespaceNotAllowed", fmt.Sprintf(
 			"Sublet may not run the pods of namespace %s, which needs a RoleBinding to the ClusterRole sublet-kube-jobs: %v", o.Namespace, err))
 	case !slices.ContainsFunc(o.Status.Conditions, scheduled): // It would get around the namespace's RoleBinding.
-		err = &podspec.UnsupportedError{Fields: []string{"spec.nodeName (set only schedulerName)"}}
+		err = errNodeName
 	default:
 		if err := t.node.look(ctx); err != nil {
 			return err
+		}
+		if taint, barred := t.node.bars(o.Pod); barred {
+			return t.waitBehind(ctx, o, taint)
 		}
 		spec, err = t.build(ctx, o.Pod)
 	}
@@ -116,7 +125,7 @@ func (t *term) prepare(ctx context.Context, o *object) error {
 }
 
 func (t *term) build(ctx context.Context, pod *corev1.Pod) (*container.Spec, error) {
-	policies, err := t.api.NetworkPolicies(pod.Namespace).List(ctx, metav1.ListOptions{}) // With a resource version, a server that lags could hide a new policy.
+	policies, err := t.policiesOf(ctx, pod.Namespace)
 	if err != nil {
 		return nil, err
 	}
@@ -128,6 +137,18 @@ func (t *term) build(ctx context.Context, pod *corev1.Pod) (*container.Spec, err
 		return nil, err
 	}
 	return podspec.Build(pod, func(ref podspec.Ref) (podspec.Object, error) { return t.read(ctx, pod.Namespace, ref) }, cluster)
+}
+
+// replacedWithoutEnd reports whether a pod's controller, as a ReplicaSet does, would replace it at once and for ever if it failed.
+func replacedWithoutEnd(pod *corev1.Pod) bool {
+	return pod.Spec.RestartPolicy == corev1.RestartPolicyAlways && metav1.GetControllerOfNoCopy(pod) != nil
+}
+
+// confirmDeletion is a kubelet's word that nothing of a pod runs.
+func (t *term) confirmDeletion(ctx context.Context, pod *corev1.Pod) error {
+	return t.api.Pods(pod.Namespace).Delete(ctx, pod.Name, metav1.DeleteOptions{
+		GracePeriodSeconds: new(int64(0)), Preconditions: &metav1.Preconditions{UID: &pod.UID},
+	})
 }
 
 func scheduled(c corev1.PodCondition) bool {

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/time/rate"
 	corev1 "k8s.io/api/core/v1"
-	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/apimachinery/pkg/util/cache"
 	"k8s.io/client-go/util/workqueue"
+	scheduling "k8s.io/component-helpers/scheduling/corev1"
 	"k8s.io/utils/lru"
 
 	"sublet.example/sublet/api"
@@ -106,9 +106,9 @@ func (t *term) run() {
 		parts.Go(t.work)
 	}
 	if !t.options.NoVirtualNode {
-		daemons := &daemonPods{term: t, waiting: map[types.UID]*corev1.Pod{}}
-		parts.Go(daemons.follow)
-		parts.Go(daemons.keepSkipping)
+		parts.Go(t.skipDaemonPods)
+		parts.Go(t.rejectStrayPods)
+		parts.Go(t.keepCheckingEgress)
 		parts.Go(func() { t.follow(kubeapi.Selector{Fields: "spec.schedulerName=" + t.name}, t) })
 	}
 	if t.options.Lent != nil && t.learnTeams() {
@@ -183,7 +183,9 @@ func (t *term) Changed(pod *corev1.Pod) {
 				return
 			}
 		} else {
-			t.core.seen(now, id, facts{bound: bound, running: pod.Status.Phase == corev1.PodRunning, deleting: deleting, work: workOf(pod)})
+			t.core.seen(now, id, facts{
+				bound: bound, running: pod.Status.Phase == corev1.PodRunning, deleting: deleting, priority: scheduling.PodPriority(pod), work: workOf(pod),
+			})
 		}
 		t.objects[id] = &object{Pod: pod, builtFrom: cmp.Or(t.objects[id], new(object)).builtFrom}
 		t.queue.Add(id)

@@ -31,7 +31,7 @@ func (virtualKind) chargeOf(p *pod) charge {
 	return charge{}
 }
 
-func (virtualKind) mustStop(_ mono.Time, p *pod) bool { return p.abandoned() }
+func (virtualKind) mustStop(_ mono.Time, p *pod) bool { return p.abandoned() || p.forbidden != "" }
 func (virtualKind) mayShowRunning(p *pod) bool        { return p.stage == running }
 func (virtualKind) reviewed(*pod)                     {}
 
@@ -44,8 +44,10 @@ func (c virtualKind) retry(now mono.Time, p *pod, why container.Refusal) {
 }
 
 func (c virtualKind) reminded(now mono.Time, p *pod) {
-	if p.turn != nil && p.turn.until <= now {
+	if p.turn != nil && p.turn.until <= now && !p.turn.room.IsZero() {
 		c.letGo(now, p.turn)
+		c.precedence.add(p)
+		c.touch(p.uid)
 	}
 }
 
@@ -53,6 +55,7 @@ func (c virtualKind) reminded(now mono.Time, p *pod) {
 func (c *core) prepared(now mono.Time, id uid, spec *container.Spec, only grant.Arch) {
 	if f, ok := c.fateOf(id); ok && f.stage == unprepared {
 		p := c.pods[id]
+		c.precedence.remove(p)
 		p.spec, p.builtAt, p.only, p.stage = spec, now, only, queued
 		if p.turn != nil {
 			c.letGo(now, p.turn)
@@ -70,6 +73,7 @@ func (c *core) respecified(id uid) {
 	if p := c.pods[id]; p != nil && p.stage == queued {
 		c.lines.remove(p)
 		p.stage, p.spec, p.aside = unprepared, nil, false
+		c.precedence.add(p)
 	}
 }
 

@@ -13,6 +13,10 @@ import (
 const (
 	// habitLives is how far back a repeated peak counts, in lives of a container.
 	habitLives = 12
+	// shortestHabit is the least time for which a repeated peak counts.
+	shortestHabit = 5 * time.Minute
+	// offBeat is how many times as long as another a gap between peaks must be, to break their rhythm.
+	offBeat = 1.4
 	// lifeOver is the seconds over which the age of containers is averaged.
 	lifeOver = 120
 	// stretchPeak is the most that containers are slowed through a recurring dip, just inside the promised third.
@@ -74,7 +78,7 @@ func (h *habits) countExits(now mono.Time, containers []host.Container) {
 func (h *habits) exitRate() float64 { return min(h.exited/max(h.held, 1), 2/max(h.life, 20)) }
 
 func (h *habits) span() time.Duration {
-	return min(max(time.Duration(habitLives*h.life)*time.Second, 5*time.Minute), time.Hour)
+	return min(max(time.Duration(habitLives*h.life)*time.Second, shortestHabit), time.Hour)
 }
 
 // cpuCeiling returns the most CPU that batch can hold and still get through the dips that keep returning.
@@ -153,6 +157,7 @@ type habit struct {
 
 // recurring returns the highest level that two separate peaks reached within span. One peak is an event, and no
 // reason to lend less once it has passed; two are a habit. Peaks within height of that level set its rhythm.
+// A habit whose next peak is overdue is forgotten. While any container runs on, the span grows too fast for that to end it.
 func (w *swings) recurring(now mono.Time, span time.Duration, height float64) (habit, bool) {
 	peaks := w.recent(now, span)
 	if len(peaks) < 2 {
@@ -166,6 +171,10 @@ func (w *swings) recurring(now mono.Time, span time.Duration, height float64) (h
 	slices.Sort(levels)
 	h := habit{level: levels[len(levels)-2], median: levels[len(levels)-2]}
 	r := rhythmOf(peaks, h.level-height)
+	if r.overdue(now) {
+		clear(peaks[slices.IndexFunc(peaks, func(p peak) bool { return p.at == r.newest }):])
+		return w.recurring(now, span, height) // Lower peaks may have come since.
+	}
 	if !r.regular() && len(peaks) >= 5 {
 		h.median = levels[len(levels)/2]
 	}
@@ -199,7 +208,11 @@ func rhythmOf(peaks []peak, level float64) rhythm {
 	return r
 }
 
-func (r *rhythm) regular() bool { return r.gaps >= 3 && r.longest < 1.4*r.shortest }
+func (r *rhythm) regular() bool { return r.gaps >= 3 && r.longest < offBeat*r.shortest }
+
+func (r *rhythm) overdue(now mono.Time) bool {
+	return now.Sub(r.newest).Seconds() > max(offBeat*r.longest, shortestHabit.Seconds())
+}
 
 // period returns the gap to count on: the mean of regular ones, and otherwise less than the shortest.
 func (r *rhythm) period() float64 {

@@ -2,7 +2,39 @@
 
 package control
 
-import "sublet.example/sublet/grant"
+import (
+	"slices"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// leastWriter is the dirty pages that any container may have without waiting for them.
+const leastWriter = 4 * grant.MiB
+
+// HoldWriters has the next Bound stop the containers that have more than their share of the dirty pages allowed, until they or batch
+// have few. inBatch is all of batch's, which outlive a container. It returns how many there are, but for those of containers
+// that are not [Handle.WrittenOut], and whether it let any writer go.
+func (t *Table) HoldWriters(allowed, inBatch grant.Bytes) (dirty grant.Bytes, letGo bool) {
+	if allowed > 0 && inBatch > allowed || slices.ContainsFunc(t.containers, func(c *Container) bool { return c.standing.writer }) {
+		t.Reread() // A page turns dirty or clean with no change in any charge.
+	}
+	left, writers := inBatch, grant.Bytes(0)
+	for _, c := range t.containers {
+		own := c.State().Dirty
+		if left = max(0, left-own); own > 0 && c.WrittenOut {
+			writers, dirty = writers+1, dirty+own
+		}
+	}
+	dirty += left
+	over, share := allowed > 0 && dirty > allowed, (allowed-left)/max(1, writers)
+	for _, c := range t.containers {
+		k, was := c.State(), c.standing.writer
+		c.standing.writer = over && c.WrittenOut && k.Phase == host.Live && k.Dirty > leastWriter && (was || k.Dirty > share)
+		letGo = letGo || was && !c.standing.writer
+	}
+	return dirty, letGo
+}
 
 // markSwollen finds the containers that make file cache faster than it can be written and dropped, and so must wait.
 // On cgroup v2 the kernel makes them.
@@ -21,6 +53,6 @@ func (t *Table) markSwollen(allowed grant.Bytes) {
 		all += weigh(c)
 	}
 	for _, c := range t.containers {
-		c.standing.swollen = allowed > 0 && all > allowed && weigh(c) > allowed/grant.Bytes(len(t.containers))
+		c.standing.swollen = c.standing.writer || allowed > 0 && all > allowed && weigh(c) > allowed/grant.Bytes(len(t.containers))
 	}
 }

@@ -31,6 +31,8 @@ type Handle struct {
 	Notice   time.Duration
 	Patience time.Duration
 	Started  mono.Time // When the node admitted it.
+	// WrittenOut says that its driver can have its dirty pages written. Any other would have to wait for the kernel's timer.
+	WrittenOut bool
 }
 
 // Container is one container under control. A goroutine of its own sees it through its life, so no caller waits for the kernel.
@@ -49,7 +51,7 @@ type Container struct {
 	standing turn
 	denial   denial
 
-	heldUp atomic.Bool // It is paused, or wants more CPU than batch has.
+	heldUp atomic.Bool // It is paused, waits for its dirty pages, or wants more CPU than batch has.
 
 	weighted atomic.Bool // Its threads are to have the normal policy.
 

@@ -56,6 +56,7 @@ type turn struct {
 	askAt   mono.Time
 	out     bool // It is to sit out.
 	swollen bool // It waits for its file cache to go, which is no want of CPU.
+	writer  bool // It is swollen with dirty pages.
 
 	unwanted grant.MilliCPU // As in [host.Container].
 	normalAt mono.Time      // Since when it has had the normal policy.
@@ -117,7 +118,7 @@ func (t *Table) TakeTurns(now mono.Time, supply Supply) Need {
 		q.deal(span.Seconds(), supply)
 	}
 	for _, c := range t.containers {
-		c.heldUp.Store(c.State().Paused || slices.Contains(q.wanting, c))
+		c.heldUp.Store(c.State().Paused || c.standing.writer || slices.Contains(q.wanting, c))
 		c.applyTurn(now, supply.Weighted)
 	}
 	t.saveDenials(now)

@@ -15,3 +15,14 @@ func TestBatchKeepsManyNamesOnlyWhereNoServiceCanClaimTheirRoom(t *testing.T) {
 		t.Errorf("a node with %v unrequested may keep %v", roomy.Unrequested, names)
 	}
 }
+
+func TestBatchsDirtyPagesFitWhatNoServiceCanClaim(t *testing.T) {
+	full := packed(0)
+	if dirty := full.step().Limits.Dirty; dirty == 0 || dirty > full.Reserve {
+		t.Errorf("a packed node with a reserve of %v may keep %v", full.Reserve, dirty)
+	}
+	roomy := newMachine(size(32, 128), size(8, 32))
+	if dirty := roomy.step().Limits.Dirty; dirty < 8*grant.GiB || dirty > roomy.Unrequested+roomy.Reserve {
+		t.Errorf("a node with %v unrequested may keep %v", roomy.Unrequested, dirty)
+	}
+}

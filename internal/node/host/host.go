@@ -115,6 +115,8 @@ type Limits struct {
 	WakeAt grant.Bytes
 	// Cache is the most file cache that batch may keep, dirty or clean. Zero means as much as fits Memory.
 	Cache grant.Bytes
+	// Dirty is the most of that which may be unwritten, before its writers must wait. Zero means no bound.
+	Dirty grant.Bytes
 	// Names is the most that the kernel may keep of the names and inodes of files that batch has looked up. Zero means no bound.
 	Names grant.Bytes
 	// Clearing keeps the last Sample's Held services waiting, for at most LongestHold each.

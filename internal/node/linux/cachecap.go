@@ -7,6 +7,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/mono"
 )
 
 // trimmed is trimmedCap, corrected for growth that batch's own reading misses. At the cap, growth takes the place of
@@ -66,4 +67,18 @@ func (c *cacheCap) lower(slowly func() error) {
 	done := make(chan error, 1)
 	c.lowering = done
 	go func() { done <- slowly() }()
+}
+
+// boundDirty holds batch to so many dirty pages, and returns how far it may grow before they must be counted again. Writing begins
+// at half, so a task that is slower than its disk never waits. Lent pods are left out, since the agent does not know their disks.
+func (h *Host) boundDirty(allowed grant.Bytes) (headroom grant.Bytes) {
+	dirty, letGo := h.table.HoldWriters(allowed, h.gauge.last.batch.Dirty)
+	if letGo {
+		h.writerLetGoAt = mono.Now()
+	}
+	if allowed == 0 || dirty <= allowed/2 {
+		return never
+	}
+	h.driver.WriteOut()
+	return allowed / 2
 }

@@ -37,6 +37,8 @@ type enforcer struct {
 
 	forChores atomic.Int64 // A grant.MilliCPU, as of the last step.
 
+	writerLetGoAt mono.Time // See [Host.boundDirty].
+
 	// These are as of the last sample.
 	droppable droppable
 	unheld    grant.Bytes // Charged to batch, and held by no container.
@@ -161,7 +163,10 @@ func (e *enforcer) Containers() []host.Container { return e.table.Containers() }
 func (e *enforcer) Kill(id container.ID, why container.End) { e.table.Kill(id, why) }
 
 // Enforce implements [host.Enforcer].
-func (e *enforcer) Enforce(l host.Limits) error {
+func (e *enforcer) Enforce(l host.Limits) error { return e.enforce(l, never) }
+
+// enforce takes how far batch may grow, at most, before the next step must come.
+func (e *enforcer) enforce(l host.Limits, headroom grant.Bytes) error {
 	now, last := mono.Now(), &e.gauge.last
 	victims := cgroup.Idle
 	if l.Hurry {
@@ -174,7 +179,7 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	lifted := e.table.Hurry(now, l.Hurry)
 	heldUp := lifted == 0 && e.mayHoldUpService(now)
 	e.table.Loosen(heldUp)
-	headroom := e.table.Bound(now, &l, lifted > 0)
+	headroom = min(headroom, e.table.Bound(now, &l, lifted > 0))
 	claim, dying := e.table.Claim()
 	cpuErr := e.limitCPU(now, l.CPU, l.OwedSince, lifted, claim > 0, heldUp)
 	trimmed := e.trimmed(l.Cache, last.batch)
@@ -189,7 +194,7 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	} else {
 		e.decoy.Keep(e.scope.dying())
 		to := e.outlook.thresholdsFor(&l, last, headroom)
-		if e.table.Undecided(now) {
+		if e.table.Undecided(now) || now.Sub(e.writerLetGoAt) < host.Step { // The alarm can't see it write over cached pages.
 			to.at = now.Add(hurriedStep)
 		}
 		e.alarm.set(to, last)

@@ -220,7 +220,7 @@ func (h *Host) Enforce(l host.Limits) error {
 	if h.driver.HaltingForDisk() {
 		l.CPU = 0
 	}
-	err := h.enforcer.Enforce(l)
+	err := h.enforce(l, h.boundDirty(l.Dirty))
 	h.letVictimsRun(&l)
 	h.gate.enforced(l)
 	if err != nil {

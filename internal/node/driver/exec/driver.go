@@ -128,6 +128,8 @@ type Driver struct {
 	stop    context.CancelFunc // Ends the guards.
 	guards  sync.WaitGroup
 	closing atomic.Bool
+
+	writingOut sync.Map // The folders whose disks are being written out.
 }
 
 // liveSet is the containers that have been started and have not ended, for the guards.

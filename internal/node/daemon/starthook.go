@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -104,7 +105,7 @@ func (u *unitHooks) ask(ctx context.Context) {
 	defer cancel()
 	units := slices.Collect(maps.Keys(u.units))
 	// Each unit has an Id, so each gets a paragraph.
-	out, err := exec.CommandContext(ctx, "systemctl", append([]string{"show", "--property=Id,ExecStartPreEx", "--"}, units...)...).Output()
+	out, err := exec.CommandContext(ctx, "systemctl", append([]string{"show", "--property=Id,ExecConditionEx,ExecStartPreEx", "--"}, units...)...).Output()
 	if answers := strings.Split(strings.TrimSpace(string(out)), "\n\n"); err == nil && len(answers) == len(units) {
 		for i, name := range units {
 			if id := unitID.FindStringSubmatch(answers[i]); id != nil {
@@ -117,18 +118,17 @@ func (u *unitHooks) ask(ctx context.Context) {
 
 var unitID = regexp.MustCompile(`(?m)^Id=(.+)$`)
 
-var hookCommand = regexp.MustCompile(`(?m)^ExecStartPreEx=\{ path=\S*` + KeeperName + ` ; argv\[\]=\S+ ` + linux.HoldArg + `(?: --?run-dir[ =](.*?))? ; flags=([^;]*);`)
+var hookCommand = regexp.MustCompile(`^\{ path=\S*` + KeeperName + ` ; argv\[\]=\S+ ` + linux.HoldArg + `(?: --?run-dir[ =](.*?))? ; flags=([^;]*);`)
 
-// showsHook reports whether a unit has a hook that reaches this agent. Without the prefix +, the unit's user or its
-// sandbox could keep the hook from the run folder.
+// showsHook reports whether a unit's first command is a hook that reaches this agent. Any before it could take the unit's whole request
+// unheld. Without the prefix +, the unit's user or its sandbox could keep the hook from the run folder.
 func showsHook(properties, runDir string) bool {
-	return slices.ContainsFunc(hookCommand.FindAllStringSubmatch(properties, -1), func(match []string) bool {
-		dir := linux.DefaultRunDir
-		if match[1] != "" {
-			dir = filepath.Clean(match[1])
-		}
-		return dir == runDir && slices.Contains(strings.Fields(match[2]), "privileged")
-	})
+	_, commands, found := strings.Cut("\n"+properties, "\nExecConditionEx={")
+	if !found {
+		_, commands, _ = strings.Cut("\n"+properties, "\nExecStartPreEx={")
+	}
+	match := hookCommand.FindStringSubmatch("{" + commands)
+	return match != nil && filepath.Clean(cmp.Or(match[1], linux.DefaultRunDir)) == runDir && slices.Contains(strings.Fields(match[2]), "privileged")
 }
 
 func (d *doctor) checkHooks(unhooked []linux.Unhooked) {

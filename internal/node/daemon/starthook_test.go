@@ -17,11 +17,16 @@ func TestOnlyAHookThatReachesThisAgentCounts(t *testing.T) {
 			" ; start_time=[n/a] ; stop_time=[n/a] ; pid=0 ; code=(null) ; status=0/0 }\n"
 	}
 	const shipped, other = "ignore-failure privileged", "ExecStartPreEx={ path=/bin/true ; argv[]=/bin/true ; flags=privileged ; pid=0 }\n"
+	condition := strings.NewReplacer("ExecStartPreEx", "ExecConditionEx").Replace
 	for _, c := range []struct {
 		shown, runDir string
 		want          bool
 	}{
-		{other + line("hold", shipped), linux.DefaultRunDir, true},
+		{line("hold", shipped) + other, linux.DefaultRunDir, true},
+		{other + line("hold", shipped), linux.DefaultRunDir, false},
+		{other + condition(line("hold", shipped)), linux.DefaultRunDir, true},
+		{line("hold", shipped) + condition(other), linux.DefaultRunDir, false},
+		{condition(other + line("hold", shipped)), linux.DefaultRunDir, false},
 		{line("hold --run-dir /run/my sublet/", shipped), "/run/my sublet", true},
 		{line("hold --run-dir=/run/b", shipped), "/run/b", true},
 		{line("hold", shipped), "/run/b", false},

@@ -107,14 +107,17 @@ type leftoverLooker struct {
 	files int // Read so far.
 	// outputs is the named outputs, once all have been found. Every process sees the same, since none can change its root.
 	outputs map[proc.Inode]string
-	written time.Time // The last change of any that has been found.
+	written map[proc.Inode]unix.StatxTimestamp // The last change of each that has been found.
+	fresh   bool                               // One of those may be within leftoverGrace.
 }
 
 func (l *leftoverLooker) addOutput(names map[proc.Inode]string, file unix.Statx_t, name string) {
 	names[proc.InodeInStatx(file)] = name
-	if changed := time.Unix(file.Ctime.Sec, int64(file.Ctime.Nsec)); changed.After(l.written) {
-		l.written = changed
+	if l.written == nil {
+		l.written = map[proc.Inode]unix.StatxTimestamp{}
 	}
+	l.written[proc.InodeInStatx(file)] = file.Ctime
+	l.fresh = l.fresh || l.clock.mayBeSince(time.Unix(file.Ctime.Sec, int64(file.Ctime.Nsec)), time.Now().Add(-leftoverGrace))
 }
 
 func (l *leftoverLooker) pay() {
@@ -193,7 +196,7 @@ func (l *leftoverLooker) mayAddOutput(pid int) bool {
 	}
 	open, err := l.openForWriting(pid, outputs)
 	_, there = proc.ReadStatus(pid)
-	return there && (!all || time.Since(l.written) < leftoverGrace || open != "" || err != nil)
+	return there && (!all || l.fresh || open != "" || err != nil)
 }
 
 // namedOutputs returns the named outputs as a process sees them, and whether all are there.

@@ -3,6 +3,7 @@
 package exec
 
 import (
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -21,9 +22,9 @@ const idleCPU = leftoverLimit / 2 / 20
 // activity is what the leftovers have done so far.
 type activity struct {
 	families map[int]proc.Family
-	printed  time.Time      // The last write to standard output.
-	written  time.Time      // And to a named output.
-	read     map[int]uint64 // The bytes that each process has read.
+	printed  time.Time                          // The last write to standard output.
+	written  map[proc.Inode]unix.StatxTimestamp // And to a named output.
+	read     map[int]uint64                     // The bytes that each process has read.
 }
 
 // activity returns nil if it can't tell.
@@ -59,7 +60,7 @@ func (l *leftoverLooker) activity() *activity {
 // more input, which may only be waiting for these to go.
 func (l *leftoverLooker) idle() (pids []int) {
 	now := l.activity()
-	if now == nil || l.halfway == nil || !now.printed.Equal(l.halfway.printed) || !now.written.Equal(l.halfway.written) {
+	if now == nil || l.halfway == nil || !now.printed.Equal(l.halfway.printed) || !maps.Equal(now.written, l.halfway.written) {
 		return nil
 	}
 	isFed := func(pid int) bool { // A filter may hold all that it has read until its input ends.

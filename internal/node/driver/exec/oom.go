@@ -22,21 +22,21 @@ const oomEvery = 200 * time.Millisecond
 // machine runs out, and reads the containers' own counts only when the machine's has moved. On both versions it keeps each task's wholeAt.
 func (d *Driver) killAsOne(ctx context.Context) {
 	// The machine's count moves just before a group's, so each change gets two looks.
-	for older, old, last := int64(-1), int64(-1), time.Now(); ; {
-		began := time.Now()
+	for older, old, last := int64(-1), int64(-1), new(time.Time); ; {
+		began, _ := machineClock.read()
 		now, err := cgroup.OOMKills()
 		for t, oom := range d.live.all() {
 			outcome := cgroup.NoOOM
-			if err != nil || now != older || t.wholeAt.Load() != last.UnixNano() {
+			if err != nil || now != older || t.wholeAt.Load() != last {
 				outcome = oom.Outcome()
 			}
 			if outcome == cgroup.NoOOM {
-				t.wholeAt.Store(began.UnixNano())
+				t.wholeAt.Store(&began)
 			} else if outcome != cgroup.Uncounted && !t.Group.V2 {
 				t.Kill(oomEnd(outcome, t.Request.Memory))
 			}
 		}
-		older, old, last = old, now, began
+		older, old, last = old, now, &began
 		select {
 		case <-ctx.Done():
 			return
@@ -59,11 +59,7 @@ func (t *task) writtenBySurvivors(dir string) bool {
 		if err := errors.Join(err, unix.Lstat(path, &s)); err != nil {
 			return err
 		}
-		lag := 20 * time.Millisecond // A file's clock moves in ticks, and on some file systems in seconds.
-		if s.Ctim.Nsec == 0 {
-			lag += time.Second
-		}
-		if s.Ctim.Nano()+int64(lag) >= t.wholeAt.Load() {
+		if whole := t.wholeAt.Load(); whole == nil || t.clock.mayBeSince(time.Unix(s.Ctim.Unix()), *whole) {
 			return errors.New("it has changed")
 		}
 		return nil

@@ -32,7 +32,8 @@ type task struct {
 	leftFor time.Duration // How long the processes that its command left behind have had.
 	halfway *activity     // Theirs, in the middle of that wait.
 
-	wholeAt atomic.Int64 // A time, in Unix nanoseconds, by which it had lost no process to the kernel's killer. Zero if none is known.
+	wholeAt atomic.Pointer[time.Time] // By then it had lost no process to the kernel's killer. Nil if no such time is known.
+	clock   *wallClock                // That of its files.
 
 	doubted bool // See [Driver.Doubt].
 }
@@ -45,7 +46,7 @@ func (l Layout) handle(r *record) control.Handle {
 }
 
 func newTask(at Layout, r record) *task {
-	t := &task{record: r}
+	t := &task{record: r, clock: machineClock}
 	t.Container = control.New(at.handle(&r), t)
 	return t
 }
@@ -60,7 +61,7 @@ func adoptTask(at Layout, id container.ID) (*task, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &task{record: r, waiter: waiter}
+	t := &task{record: r, waiter: waiter, clock: machineClock}
 	t.Container = control.Adopt(at.handle(&r), t, r.PID, r.deadline())
 	return t, nil
 }

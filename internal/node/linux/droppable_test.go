@@ -3,10 +3,12 @@
 package linux
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
@@ -56,4 +58,22 @@ func TestCacheTakesOnlyTheRoomThatContainersLeave(t *testing.T) {
 			t.Errorf("%s: %d GiB count after a second, %d after a minute, and %d once there is room", name, soon, later, withRoom)
 		}
 	}
+}
+
+func TestCacheLeavesRunningContainersTheirRoomAfterARestart(t *testing.T) {
+	const heap, cache, claim = 10 * grant.GiB, 30 * grant.GiB, 50 * grant.GiB
+	n := cachedNode{usage: cgroup.Usage{Used: heap}}
+	fits := func() error {
+		if used := n.after(time.Minute, claim); used+claim/grant.GiB > 80 {
+			return fmt.Errorf("%d GiB count as used, so the containers no longer fit", used)
+		}
+		return nil
+	}
+	n.after(time.Second, claim)
+	n.usage = cgroup.Usage{Used: heap, Clean: cache, ActiveCache: cache}
+	if err := fits(); err != nil {
+		t.Errorf("before the restart, %v", err)
+	}
+	n = cachedNode{now: n.now, usage: n.usage}
+	knownbug.Shows(t, "restart-kills-for-cache", "^40 GiB count", fits())
 }

@@ -2,12 +2,15 @@ package raftlog
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/hashicorp/raft"
+
+	"sublet.example/sublet/internal/base/knownbug"
 )
 
 func reign(term, index, id uint64) Reign { return Reign{Position{term, index}, id} }
@@ -92,18 +95,31 @@ func TestOnlyMostVotersWhoContradictADiskSetItAside(t *testing.T) {
 	}
 }
 
-func TestARemovalThatWasGivenUpDoesNotPassForATail(t *testing.T) {
+// passesForATail has a member apply a removal, which a rollback then gives up. It returns nil if the member sees the fork.
+func passesForATail(t *testing.T, noop []byte, apply func(a *applier, index uint64, without raft.Configuration)) error {
 	d := foundWith(t, t.TempDir())
 	defer func() { check(t, d.close()) }()
 	without := configurationOf(three[:2])
-	check(t, d.StoreLog(&raft.Log{Index: 2, Term: 2, Type: raft.LogNoop, Data: []byte{7: 20}}))
+	check(t, d.StoreLog(&raft.Log{Index: 2, Term: 2, Type: raft.LogNoop, Data: noop}))
 	check(t, d.StoreLog(&raft.Log{Index: 3, Term: 2, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(without)}))
 	a := &applier{disk: d, roll: roll{Members: namesOf(configurationOf(three))}}
-	a.StoreConfiguration(3, without)
-	live := &History{Reigns: []Reign{reign(2, 2, 20), reign(3, 3, 30)}, Last: Position{3, 9}, Committed: 9}
+	apply(a, 3, without)
+	live := &History{Reigns: []Reign{d.history().Reigns[1], reign(3, 3, 30)}, Last: Position{3, 9}, Committed: 9}
 	if own := d.history(); !forked(Standing{History: own}, Standing{History: live}) {
-		t.Errorf("Raft would drop the removal from %+v, and leave the label %+v", own, d.label)
+		return fmt.Errorf("the removal would be dropped from %+v, and stay in the label %+v", own, d.label)
 	}
+	return nil
+}
+
+func TestARemovalThatWasGivenUpDoesNotPassForATail(t *testing.T) {
+	check(t, passesForATail(t, []byte{7: 20}, (*applier).StoreConfiguration))
+}
+
+func TestARemovalThatAnOlderReleaseWroteDoesNotPassForATail(t *testing.T) {
+	broken := passesForATail(t, nil, func(a *applier, _ uint64, _ raft.Configuration) { // 0.4.0 saved the name, and not that it was committed.
+		check(t, a.disk.relabel(func(l *label) { l.Removed = []string{three[2].Name} }))
+	})
+	knownbug.Shows(t, "old-disk-keeps-an-undone-removal", "stay in the label", broken)
 }
 
 func TestASavedFolderKeepsItsReignsThroughASnapshotAndATruncation(t *testing.T) {

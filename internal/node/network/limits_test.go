@@ -68,11 +68,16 @@ func TestFlowsThatStayOpenTakeAnEighthOfTheTable(t *testing.T) {
 	})
 }
 
+// addEmptyLink gives the thread's namespace the link "own" to 10.9.0.0/24, on which nobody answers.
+func addEmptyLink() error {
+	const script = `ip() { /sbin/ip "$@"; }; ip link add own up type veth peer name far; ip link set far up; ip link set lo up
+		ip addr add 10.9.0.1/24 dev own; ip route add default via 10.9.0.2`
+	return exec.Command("/bin/sh", "-ec", script).Run()
+}
+
 func TestAScanOfTheNodesOwnLinkWaitsForRoomAmongItsNeighbours(t *testing.T) {
 	err := inNamespace(unshareNetwork, func() error {
-		const script = `ip() { /sbin/ip "$@"; }; ip link add own up type veth peer name far; ip link set far up
-			ip addr add 10.9.0.1/24 dev own; ip route add default via 10.9.0.2`
-		if err := exec.Command("/bin/sh", "-ec", script).Run(); err != nil {
+		if err := addEmptyLink(); err != nil {
 			return err
 		}
 		d := newDialer(reach{}, newBudget())

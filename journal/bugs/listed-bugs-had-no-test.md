@@ -1,0 +1,22 @@
+# Thirteen listed bugs had no test
+
+**Found by** going through the known issues. All thirteen are still open. Each now has a test that is expected to fail, and none was given a new try at a fix.
+
+| Id | Cause | What its test reaches |
+| --- | --- | --- |
+| `restore-loses-an-old-cancel` | The older ledger has a group's cancel as a restart | The queue and its store, with a fake ledger |
+| `many-stallers-fill-a-gateway` | The gauge spares every container with up to 64 stalled connections | The gauge, with fake sockets |
+| `lent-pod-uses-up-tables` | A pod has no user of its own | Only that the webhook admits it as the machine's root |
+| `watches-are-not-priced` | Their memory passes for cached names | A survey of 40,000 real watches. No kill is timed |
+| `restart-kills-for-cache` | All cache counts in a process's first sample | That count, and not the kill |
+| `large-nodes-kill-half` | Not traced | One simulated node, which kills 24 of 55 |
+| `spawned-server-fails-its-task` | It looks like a worker's helper | Real processes, and the task's end |
+| `success-before-a-notice-fails` | The webhook does not ask when the pod ended | The webhook, without the chart's conditions |
+| `outage-lengthens-guests-lease` | The ledger's clock stands still in an outage | A broker's deadline: 47.6 s after an outage of 10 |
+| `old-disk-keeps-an-undone-removal` | 0.4.0 did not save that a removal was committed | That such a disk passes for a tail, and not the restart |
+| `user-timeout-ends-at-the-gateway` | The gateway acknowledges bytes itself | Real sockets, on both paths |
+| `down-host-seems-to-refuse` | Every failed dial becomes a reset | A real dial on an empty link |
+
+**Wrong guess.** That the jumps cause the kills in `large-nodes`. In its first 8 minutes, a node with flat loads killed 18 of 49, and one with jumps of memory 14 of 45.
+
+**Failed try.** One node of `large-tasks`, for 70 minutes, broke no guard on three seeds. It sees too few of the largest tasks, so their share still has no test.

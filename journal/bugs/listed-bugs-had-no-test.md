@@ -9,7 +9,7 @@
 | `lent-pod-uses-up-tables` | A pod has no user of its own | Only that the webhook admits it as the machine's root |
 | `watches-are-not-priced` | Their memory passes for cached names | A survey of 40,000 real watches. No kill is timed |
 | `restart-kills-for-cache` | All cache counts in a process's first sample | That count, and not the kill |
-| `large-nodes-kill-half` | Not traced | One simulated node, which kills 24 of 55 |
+| `large-nodes-kill-half`, `largest-tasks-lack-their-share` | Not traced | Eight simulated nodes, which kill 362 of 598, and give the largest tasks 0.28 of their share |
 | `spawned-server-fails-its-task` | It looks like a worker's helper | Real processes, and the task's end |
 | `success-before-a-notice-fails` | The webhook does not ask when the pod ended | The webhook, without the chart's conditions |
 | `outage-lengthens-guests-lease` | The ledger's clock stands still in an outage | A broker's deadline: 47.6 s after an outage of 10 |
@@ -19,4 +19,4 @@
 
 **Wrong guess.** That the jumps cause the kills in `large-nodes`. In its first 8 minutes, a node with flat loads killed 18 of 49, and one with jumps of memory 14 of 45.
 
-**Failed try.** One node of `large-tasks`, for 70 minutes, broke no guard on three seeds. It sees too few of the largest tasks, so their share still has no test.
+**Failed try.** One node of `large-tasks`, for 70 minutes, broke no guard on three seeds. It sees too few of the largest tasks, so their share is tested in `large-nodes`.

@@ -116,6 +116,24 @@ func TestAResetThatFollowsAServersEndReachesTheTaskBeforeItsNextWrite(t *testing
 	}
 }
 
+// Over Ethernet this write fails, since it must wait for room. The reset can overtake a task's too, so it has many tries.
+func TestALargeWriteToAServerThatHasClosedFailsOrFailsItsTask(t *testing.T) {
+	onBothPaths(t, func(t *testing.T, r *rig) {
+		var broken error
+		for try := 0; try < 20 && broken == nil; try++ {
+			task, server := r.call()
+			_ = server.Close()
+			r.until("the task has the end", func() bool { return must(egress.Info(task)).State == unix.BPF_TCP_CLOSE_WAIT })
+			_, refused := task.Write(make([]byte, 300<<10))
+			_ = task.Close()
+			if r.awaitOutcome() == nil && refused == nil {
+				broken = errors.New("the write succeeded, and so would the task")
+			}
+		}
+		knownbug.Shows(t, "upload-to-a-dead-server-succeeds", "the write succeeded", broken)
+	})
+}
+
 func TestAnUploadGoesOnAfterItsServersEnd(t *testing.T) {
 	onBothPaths(t, func(_ *testing.T, r *rig) {
 		task, server := r.call()

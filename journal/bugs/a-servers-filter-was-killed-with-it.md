@@ -6,9 +6,10 @@
 
 **Cause.** The subshell makes the server and its filter one family, and an idle family was killed at one stroke. The filter never saw the end of its input.
 
-**Fix.** Where a filter of a server's family may write to a result, the first kill spares the filters, and the shells that wait only for them. They then have the second wait, as other filters do. A process that reads a pipe
-beneath the server itself, such as a pool's worker, is not spared: it would never end, and so would fail the task.
+**Fix.** Where a filter of a server's family may write to a result, the first kill spares the filters, and the shells that wait only for them. They then have the second wait, as other filters do. A process that holds
+the writing end of its own pipe, such as a pool's worker, is not spared: it would never end, and so would fail the task.
 
-My first try asked only whether the filter itself could write to a result. The test caught that, with `(sort >rows; cat rows)`.
+My first try asked only whether the filter itself could write to a result. The test caught that, with `(sort >rows; cat rows)`. My second told a filter by its ancestors, which all had to be waiting as shells do.
+The independent test of the fixes broke that both ways: `server > >(grep result)` still lost its lines, and a queue's worker failed its task.
 
-**Test.** The story `enclosed` of `TestALeftoverThatIsKilledFailsItsTaskUnlessItWasIdle`.
+**Test.** The stories `enclosed`, `beneath` and `pooled` of `TestALeftoverThatIsKilledFailsItsTaskUnlessItWasIdle`.

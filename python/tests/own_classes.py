@@ -60,6 +60,18 @@ def switch(name: str) -> bool:
     return Settings.scale == len(name)
 
 
+def forget() -> None:
+    global model
+    model = ""
+
+
+def load_lazily(_: int) -> int:
+    global model, rate
+    if not model:
+        model, rate = "lazy", 7
+    return rate
+
+
 def required() -> list[str]:
     return [field.name for field in fields(Item) if field.default is MISSING]
 
@@ -79,6 +91,11 @@ if __name__ == "__main__":
         made = pool.submit(Item, 3).result()
     with kind(1, initializer=switch, initargs=("a",)) as pool:
         print("a call changes what it has set", list(pool.map(switch, ["bb", "a", "bb", "a"], chunksize=4)))
+    with kind(1, initializer=forget) as pool:
+        print("or loads what it has not", list(pool.map(load_lazily, range(3), chunksize=3)))
+    with kind(1, initializer=made.price) as pool:
+        made.count = 4
+        print("a method's object is as it was sent", pool.submit(made.price).result())
     with kind(1, initializer=notes.append, initargs=(1,)) as pool:
         print("its object is the global", pool.submit(noted).result())
     with kind(1, initializer=list.append, initargs=(notes, 2)) as pool:

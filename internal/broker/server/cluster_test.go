@@ -147,13 +147,7 @@ func (c *cluster) addBroker(adjust func(*Options)) *testBroker {
 
 func (c *cluster) eventually(what string, holds func() bool) {
 	c.t.Helper()
-	c.eventuallyAfter(0, what, holds)
-}
-
-// eventuallyAfter is for what the system itself puts off for so long.
-func (c *cluster) eventuallyAfter(delay time.Duration, what string, holds func() bool) {
-	c.t.Helper()
-	for deadline := time.Now().Add(delay + patience); !holds(); time.Sleep(25 * time.Millisecond) {
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(25 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			c.t.Fatal("gave up waiting until", what)
 		}

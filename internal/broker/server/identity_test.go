@@ -87,7 +87,7 @@ func TestALedgerPutBackFromASnapshotIsNoticed(t *testing.T) {
 				}
 			}
 			c.eventually("the status says why nothing is lent", heldIs(true))
-			c.eventuallyAfter(b.MaxLease, "the forgotten leases are over", heldIs(false))
+			c.eventually("the forgotten leases are over", heldIs(false))
 			after := s.grants(1)[0]
 			cluster := func(g *pb.Grant) string { return strings.Split(g.GetVersion(), ".")[0] }
 			equal(t, "the same cluster id", cluster(after) == cluster(before), false)

@@ -133,6 +133,8 @@ s.listen()
 		"appending":  {": >out; " + daemon("while sleep 0.2; do echo row >>out; done"), "out", "sh", stillOpen},
 		"sorted":     {"(/usr/bin/python3 -c '" + listens + "while True: print(1, flush=True); time.sleep(1)' | sort; :) &", "", "python3", stillOpen},
 		"enclosed":   {"({ echo 1; exec /usr/bin/python3 -c '" + listens + "s.accept()'; } | (sort >rows; cat rows); :) &", "", "python3", 0},
+		"beneath":    {python(listens + "import os\nf = os.popen(\"sort\", \"w\")\nprint(1, file=f, flush=True)\ns.accept()"), "", "python3", 0},
+		"pooled":     {python("import os\nr, w = os.pipe()\nif not os.fork(): os.read(r, 1)\nif os.fork(): os.wait()\n" + listens + "s.accept()"), "", "python3", 0},
 		"teed":       {logs + "tee log >&2 &", "", "python3", 0},
 		"prefixed":   {": >out; " + logs + "sed s/^/db/ >log &", "out", "python3", 0},
 		"mixed":      {logs + "sed s/^/db/ >log &", "", "python3", 0},
@@ -187,7 +189,7 @@ s.listen()
 	}
 	r.expectEnd("failed", container.Exited, 42)
 	r.expectEnd("entered", container.Exited, 0)
-	for id, want := range map[container.ID]string{"filter": "a\nb\n", "enclosed": "1\n"} {
+	for id, want := range map[container.ID]string{"filter": "a\nb\n", "enclosed": "1\n", "beneath": "1\n"} {
 		if _, ran := stories[id]; !ran {
 			continue
 		}

@@ -49,3 +49,19 @@ func MayHoldBesidesStderr(pid int, file Inode, pace func()) bool {
 		return fd.Name() != "2" && (open == file || err != nil && !IsGone(err))
 	})
 }
+
+// IsFilter reports whether a process is known to be waiting for a pipe that ends once others are gone. A pool's worker often holds
+// both ends of its own. It calls pace before each file that it looks at.
+func IsFilter(pid int, pace func()) bool {
+	_, fd := blockedIn(pid)
+	pipe, err := InodeOf(fmt.Sprintf("/proc/%d/fd/%d", pid, fd))
+	if err != nil || !AwaitsPipe(pid) {
+		return false
+	}
+	for file, err := range WritableFiles(pid, pace) {
+		if err != nil || file == pipe {
+			return false
+		}
+	}
+	return true
+}

@@ -70,11 +70,10 @@ _UNCHANGING = (type(None), int, float, str, bytes, tuple, frozenset, Enum, type,
 
 
 def of_initializer(call: partial[object]) -> tuple[bytes, ById]:
-    """Also returns the code and globals that it takes along. Among those are the script's globals that it is passed, and its own object."""
+    """Also returns the code and globals that it takes along. Among those are the script's globals that it is passed, or is a method of."""
     pickler = _Pickler()
-    if not isinstance(own := getattr(call.func, "__self__", None), _UNCHANGING):
-        pickler.met[id(own)] = own
-    arguments = {id(value) for value in (*call.args, *call.keywords.values()) if not isinstance(value, _UNCHANGING)}
+    passed = (getattr(call.func, "__self__", None), *call.args, *call.keywords.values())
+    arguments = {id(value) for value in passed if not isinstance(value, _UNCHANGING)}
     pickler.dump((call, {name: value for name, value in vars(sys.modules["__main__"]).copy().items() if id(value) in arguments}))
     return pickler.dumps(dict(pickler.met)), pickler.met
 

@@ -59,32 +59,51 @@ def _set_state(set_state: Callable[[type, object], object], classes: list[type],
     return set_state(made, state)
 
 
+def _attributes(classes: list[type]) -> list[tuple[type, set[str]]]:
+    return [(made, set(vars(made))) for made in classes]
+
+
+def _remove_added(classes: list[tuple[type, set[str]]]) -> None:
+    """cloudpickle finds a class again, and sets only the attributes that it brings."""
+    for used, attributes in classes:
+        for added in vars(used).keys() - attributes:
+            type.__delattr__(used, added)
+
+
 class _Initialized:
-    """What a task's calls share: the globals, functions and classes of its initializer."""
+    """What a task's calls share: the globals, functions and classes of its initializer, as that left them."""
 
     def __init__(self, initializer: bytes) -> None:
+        self._initializer = initializer
+        self._own_classes = self._calls_classes = _attributes([])
+        self._initialize()
+
+    def _initialize(self) -> None:
+        _remove_added(self._own_classes)
         self._modules: dict[str, dict[str, Any]] = {}
         self._objects: ById = {}
-        if initializer:
-            unpickler = _Unpickler(initializer, self._modules, {})
+        if self._initializer:
+            unpickler = _Unpickler(self._initializer, self._modules, {})
             (call, passed), self._objects = unpickler.load(), unpickler.load()
+            self._own_classes = _attributes(unpickler.classes)
             if passed:
                 self._modules.setdefault("__main__", {"__name__": "__main__"}).update(passed)
             call()
-        self._shared = [(names, set(names)) for names in self._modules.values()]
-        self._classes: list[tuple[type, set[str]]] = []
+        self._left = [(names, dict(names)) for names in self._modules.values()]
 
     def load(self, function: bytes) -> tuple[Any, ById]:
-        """Makes all else anew, since a call may change it."""
-        for used, attributes in self._classes:  # cloudpickle finds a class again, and sets only the attributes that it brings.
-            for added in vars(used).keys() - attributes:
-                type.__delattr__(used, added)
-        kept = [(names, {name: names[name] for name in shared & names.keys()}) for names, shared in self._shared]
+        """Makes all else anew, since a call may change it.
+
+        A call's assignment to one of those globals may go with changes to any other. Neither keeping nor undoing it alone is right.
+        """
+        _remove_added(self._calls_classes)
+        if any(names.get(name) is not value for names, left in self._left for name, value in left.items()):
+            self._initialize()
         unpickler = _Unpickler(function, dict(self._modules), self._objects)
         call, definitions = unpickler.load()
-        for names, values in kept:
-            names.update(values)
-        self._classes = [(made, set(vars(made))) for made in unpickler.classes]
+        for names, left in self._left:
+            names.update(left)
+        self._calls_classes = _attributes(unpickler.classes)
         return call, definitions
 
 

@@ -89,14 +89,13 @@ func (l *leftoverLooker) idle() (pids []int) {
 	return pids
 }
 
-// withoutFilters leaves out those that share a shell with their server, as in `(server | sort) &`, since they may hold output.
+// withoutFilters leaves out those of a server's own family, as in `(server | sort) &`, since they may hold output.
 func (l *leftoverLooker) withoutFilters(eldest int, f proc.Family) (pids []int) {
 	if !l.isServer(eldest, f) {
 		return f.PIDs
 	}
 	for _, pid := range f.PIDs {
-		isFilter := proc.AwaitsPipe(pid) && f.OnlyAwaited(pid, eldest)
-		if slices.Contains(f.Childless, pid) && !isFilter || proc.Listens(pid, l.pay) != proc.Deaf {
+		if !proc.AwaitsChild(pid) && !proc.IsFilter(pid, l.pay) || proc.Listens(pid, l.pay) != proc.Deaf {
 			pids = append(pids, f.Lineage(pid)...)
 		}
 	}

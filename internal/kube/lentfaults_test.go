@@ -196,7 +196,7 @@ func TestLentPodsDoNotRunAgainAfterARestoreOfEtcd(t *testing.T) {
 	r, _ := newLentPool(t, 1)
 	r.Apply(lentPod("first", large, "", "") + lentPod("second", large, "annotations: {"+runFor+": 0s},", "") + lentPod("long", "10Mi", "", ""))
 	r.awaitRunning("first")
-	r.awaitRunning("long")
+	node := r.awaitRunning("long")
 	snapshot := r.Snapshot()
 	renewal := func() string {
 		return r.Kubectl("-n", "kube-node-lease", "get", "lease/sublet", "-o", "jsonpath={.spec.renewTime}")
@@ -205,7 +205,12 @@ func TestLentPodsDoNotRunAgainAfterARestoreOfEtcd(t *testing.T) {
 	kubetest.Await(t, "the Lease to be renewed", func() bool { return renewal() != saved })
 	r.Kubectl("delete", "pod/first")
 	r.AwaitValue("pod/second", phase, "Succeeded")
+	r.kubelets.mu.Lock()
+	r.kubelets.down = node // It would act out a pod that is bound again as a new one.
+	r.kubelets.mu.Unlock()
+	r.Scheduler.Kill() // As Kubernetes asks, since its watches would never show what has gone back.
 	r.Restore(snapshot)
+	r.StartLendingScheduler(r.Lending)
 	for _, name := range []string{"first", "second"} { // The machines fail the test if either is admitted again.
 		kubetest.Await(t, name+" to be deleted, or bound to the admission that it has", func() bool {
 			_, end := r.machines.of(string(r.kubelets.last(name).UID))

@@ -3,29 +3,29 @@
 package control
 
 import (
-	"fmt"
+	"cmp"
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
 
 func TestASmallCPULimitPausesManyThreadsOnlyBrieflyOnCgroupV1(t *testing.T) {
-	c := &Container{Handle: Handle{CPULimit: 100}}
-	inAStep := 64 * host.Step
-	if _, capped := c.ceiling(); capped {
-		inAStep = time.Duration(float64(host.Step) * burstFactor * c.CPULimit.Cores())
-	}
+	const threads, limit, runs = 64, 100, time.Hour
+	const late = 4 * time.Millisecond // The kernel throttles a thread at its next tick.
 	var a allowance
-	now := mono.Time(1)
-	for a.read(now, 0, c.CPULimit); a.cpu == 0 || a.spent(); a.read(now, inAStep, c.CPULimit) {
-		now = now.Add(host.Step)
+	var b burst
+	var cpu, longest time.Duration
+	for now, ranAt := mono.Time(1), mono.Time(1); now.Sub(1) < runs; now = now.Add(host.Step) {
+		a.read(now, cpu, limit)
+		if a.spread(limit); !a.spent() {
+			used := threads * min(cmp.Or(b.lasts, host.Step)+late, host.Step)
+			b.ran(used, limit)
+			cpu, longest, ranAt = cpu+used, max(longest, now.Sub(ranAt)), now
+		}
 	}
-	var broken error
-	if pause := now.Sub(1); pause > 5*time.Second {
-		broken = fmt.Errorf("it is paused for %v", pause)
+	if longest > 5*time.Second || (cpu-runs/10).Abs() > time.Second {
+		t.Errorf("it is paused for up to %v, and uses %v in %v", longest, cpu, runs)
 	}
-	knownbug.Shows(t, "long-pause-on-cgroup-v1", "paused for 1m", broken)
 }

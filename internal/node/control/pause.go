@@ -48,6 +48,7 @@ type pause struct {
 	held  bool              // The quota was last seen in force.
 
 	allowance allowance // Only the Table's goroutine uses it.
+	burst     burst
 }
 
 // Bound pauses the containers that grow past their High, or all of them, and collapses those that are marked. It
@@ -82,6 +83,7 @@ func (t *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 			c.pause.want = c.overLimitLocked(now) || c.state.Paused || pauseAll || c.standing.swollen
 			headroom = min(headroom, c.loosenLocked(t.loose))
 			c.keepHeldLocked(c.pause.want || c.standing.out, unsure)
+			c.timeBurstLocked()
 			c.keepSweepingLocked(t.sweepers[c.Parent.String()], now, c.limits.Collapse && !pauseAll && (c.state.Paused || !squeezed))
 		} else if c.state.Phase == host.Live && c.limits.High > 0 { // It is about to start.
 			headroom = min(headroom, c.limits.High)

@@ -14,7 +14,11 @@
 that takes to earn. A runtime can't read the limit from its cgroup.
 
 **Long pauses.** On 64 cores, one step would pause a pod of 100m for a minute. On cgroup v2, which lets a child's quota pass its parent's, such a container now has a quota of ten times its limit, so a pause is a second or a few.
-The limit itself as the quota would keep it from catching up after a turn or a squeeze. On v1 the long pause stays: each reclaim would first have to lower every child's quota, and pinning it to a few cores would starve it behind a service there.
+The limit itself as the quota would keep it from catching up after a turn or a squeeze. On v1 each reclaim would first have to lower every child's quota, and pinning it to a few cores would starve it behind a service there.
+
+So on v1 a timer pauses it again within the step, sized by its last burst. What it took in the step in which its threads woke is repaid from a quarter of its limit. On a kernel, with a limit of 30m and about one core to be had,
+the steady pause fell from 4.0 s to 1.3 s, and both used 2.4 s in 80 s. 64 threads were tried only in a model, `TestASmallCPULimitPausesManyThreadsOnlyBrieflyOnCgroupV1`, which leaves out the timer itself.
+Only one such debt is spread at a time, or the limit would not hold. A second before that is repaid is still one long pause (`long-pause-on-cgroup-v1`).
 
 **A limit under 10m** is held to 10m, which a later independent test reported. A kubelet does the same, since the kernel takes no quota under 1 ms (`MilliCPUToQuota`), so such a pod is not rejected.
 

@@ -81,9 +81,24 @@ Four things that had been changed after failures are undone. The judge excuses n
 | 1 | 4101 | No record. Its files were deleted by accident as it set up |
 | 2 | 4101 | Stalled after 11 of 23 faults, and was stopped. 87 admissions, 15 kills and 3 surges. No pod started twice, and no restore was late |
 
-4102 and 4103 have not been run. Run 2 showed two things.
+Run 2 showed two things.
 
 - **A habit came back with no new surge.** After two surges a node keeps room for a third, for 12 times the mean age of what runs, and at least 5 minutes. It lent again after that. But as the new pods aged, that span
   took the old surges back in. So 7 minutes after the last surge, an idle node offered 112Mi, and could have for an hour. The node now forgets a peak that has left the span. The waits that remain should make the deck about 45 minutes long.
 - **`true-reasons` named one pod,** which exited 1.1 s before containerd's kill was recorded. The rig dates a fault once the guest's command has returned, and that one had been sent within the second of the exit.
   Counting the new case from when a fault began to be made would have excused it. A second reader found that window uncapped, so it was taken out again, and the failure stands.
+
+## With no excuse for a lost exit code
+
+The node now [keeps the code](../bugs/the-runtime-loses-an-exit-code.md#keeping-the-result), so that case is gone from `true-reasons`, from run 4 on. Nothing else in the judge, the deck or the waits was changed.
+
+| Run | Seed | Outcome |
+| --- | --- | --- |
+| 3 | 4101 | Failed after 17 minutes and 7 faults: [two surges closed the node](../bugs/two-surges-closed-a-node-for-an-hour.md) for longer than the audit waits |
+| 4 | 4102 | Stopped after 10 faults, to start again with that fix. It has no verdict |
+| 5 | 4101 | **Passed** in 41 minutes: 156 admissions, 49 kills, 7 CPU and 6 memory surges |
+| 6 | 4102 | **Passed** in 53 minutes: 175 admissions, 48 kills, 7 CPU and 5 memory surges |
+
+4103 has not been run. A run can still fail `true-reasons`, if containerd is killed in the moment of a pod's exit.
+
+In the last six minutes of run 6, with no fault in force, the node's offer of CPU was mostly zero, five pods were killed for CPU, and starts took up to 25 s. The machine that ran the guest may have been slow. That was not traced.

@@ -8,7 +8,7 @@ An id names a test that is expected to fail, and that fails the build if its bug
 | Seven bugs, and the rest of two others, became assumptions | None is an assumption. One is fixed: `TestDetachRefusesAPipeThatIsStillSilent` | `disk-fault-between-stamps`, `memory-clone`, `kubectl-logs-cut-by-a-crash`, `restored-ca-frees-an-unseen-name`, `queue-disk-put-back-unseen`, `lowered-max-lease`, `no-ticket`, and the next row |
 | Exit 0 stood after a leftover was killed | Restored unless it was idle: `TestALeftoverThatIsKilledFailsItsTaskUnlessItWasIdle` | [A quiet worker that listens](../bugs/a-killed-leftover-cut-a-success.md), or a sleeping daemon, passes for idle. That has no id |
 | Five tests of known bugs passed if the bug did not show | Restored. Two are ordinary tests, three are strict, and `knownbug.MayShow` is gone | Those three bugs |
-| The pods' judge excused a second start, and lost its case of a rerun after the end | Restored: `started-once`, and `TestARerunAfterThePodsEndBreaksTwoChecks` | `true-reasons` newly accepts `node_fault` for a pod that exited while containerd was dead: `runtime-loses-an-exit-code` |
+| The pods' judge excused a second start, and lost its case of a rerun after the end | Restored: `started-once`, and `TestARerunAfterThePodsEndBreaksTwoChecks` | For a while `true-reasons` accepted `node_fault` for a pod that exited while containerd was dead. It no longer does |
 | It took `NodeFault` for a pod that the ledger had as exited | Restored in `no-pod-lost`. See `TestAPodThatNeverStartedHasNotExited` | Nothing |
 | The pods' audit restarted the agent between surges, and deleted Jobs | Jobs are suspended, and the restarts that cleared the node's record of surges have moved | [`TestAudit` has not passed whole](auditing-lent-pods.md). That has no id |
 | The exec test's script could no longer exit 0 | Restored in `TestAnExecEndsWithItsContainerAndSharesItsLimits`. It passed 20 of 20 on cgroup v1 | Nothing |

@@ -49,6 +49,9 @@ func (a *allowance) read(now mono.Time, cpu time.Duration, limit grant.MilliCPU)
 		earned, most := worth(limit, now.Sub(a.readAt)), worth(limit, mostSaved)
 		a.left += earned - (cpu - a.cpu)
 		repaid := min(a.owed, max(time.Duration(instalment*float64(earned)), a.left-most))
+		if a.left < -worth(limit, longestWait) { // That would make a long pause longer.
+			repaid = 0
+		}
 		a.owed, a.left = a.owed-repaid, min(a.left-repaid, most)
 	}
 	a.readAt, a.cpu = now, cpu

@@ -12,6 +12,6 @@
 
 **Cost.** Those lists. A new policy kills running batch in its namespace.
 
-**Left.** A stopped pod has its grace period, and none is stopped while no adapter reaches the API server. If another adapter shows the end, it is a plain `Stopped`. Secrets are still those of the admission: the adapter does not hear when a pull ends, and a node can't read them.
+**Left.** A stopped pod has its grace period, and none is stopped while no adapter reaches the API server. Secrets are still those of the admission: the adapter does not hear when a pull ends, and a node can't read them.
 
 **Test.** `TestAPolicyThatComesAfterAPodsStartStopsIt`.

@@ -8,6 +8,7 @@ import (
 	networkingv1 "k8s.io/api/networking/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/internal/kube/podspec"
 	"sublet.example/sublet/mono"
@@ -59,6 +60,21 @@ func (t *term) checkEgressIn(namespace string, pods []*corev1.Pod) error {
 		}
 	}
 	return nil
+}
+
+// whyForbidden says for which policy a pod was stopped, if any. An earlier term's reason is not stored, so it is looked for again.
+func (t *term) whyForbidden(ctx context.Context, pod *corev1.Pod, f fate) (string, error) {
+	if f.forbidden != "" || f.end.Reason != container.Stopped || pod.DeletionTimestamp != nil {
+		return f.forbidden, nil
+	}
+	policies, err := t.policiesOf(ctx, pod.Namespace)
+	if err != nil {
+		return "", err
+	}
+	if why := podspec.CheckEgress(pod, policies.Items); why != nil {
+		f.forbidden = why.Error()
+	}
+	return f.forbidden, nil
 }
 
 // forbid has a pod stopped, if it is still live.

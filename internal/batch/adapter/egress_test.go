@@ -3,9 +3,11 @@ package adapter
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -52,5 +54,29 @@ func TestAPolicyThatComesAfterAPodsStartStopsIt(t *testing.T) {
 	f, _ := c.fateOf("a")
 	if s, _ := statusOf(pendingPod(), f, "default", metav1.Now()); s.Reason != unsupportedReason || !strings.Contains(s.Message, "no-egress") {
 		t.Errorf("it shows as %s: %s", s.Reason, s.Message)
+	}
+}
+
+func TestAPodThatAnEarlierTermStoppedNamesThePolicy(t *testing.T) {
+	for _, limited := range []bool{false, true} {
+		earlier, k := withAPod(t)
+		k.noEgress.Store(limited)
+		var written atomic.Value
+		term := termAt(t, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/pods/a/status") {
+				body, _ := io.ReadAll(r.Body)
+				written.Store(string(body))
+			}
+			k.ServeHTTP(w, r)
+		})))
+		term.logs = new(logServer)
+		term.core.settle(1)
+		term.Changed(earlier.objects["a"].Pod)
+		term.core.ended(1, &container.Record{ID: idPrefix + "a.earlier.1", State: container.Ended, End: container.End{Reason: container.Stopped}})
+		err := term.sync("a")
+		status, ok := written.Load().(string)
+		if !ok || strings.Contains(status, "no-egress") != limited || strings.Contains(status, string(Rejected)) != limited {
+			t.Errorf("with limited=%t, it wrote %q: %v", limited, status, err)
+		}
 	}
 }

@@ -26,7 +26,7 @@ func (n *virtualNode) look(ctx context.Context) error {
 			return err
 		}
 		cordoned = node.Spec.Unschedulable
-		n.taints.Store(&node.Spec.Taints)
+		n.setTaints(node.Spec.Taints)
 	}
 	lease, err := n.api.NodeLeases().Get(ctx, n.name, metav1.GetOptions{})
 	if err != nil {

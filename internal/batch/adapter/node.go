@@ -45,7 +45,7 @@ const (
 type virtualNode struct {
 	*term
 	begun  sync.Once
-	taints atomic.Pointer[[]corev1.Taint] // As last read. It is set once open has returned.
+	taints atomic.Pointer[[]corev1.Taint] // Those that bar pods, as last read. It is set once open has returned.
 
 	mu        sync.Mutex // Held across each look, so that an older one can't undo a newer.
 	resizedAt time.Time
@@ -101,7 +101,7 @@ func (n *virtualNode) tend() (grant.Cursor, error) {
 	if err != nil {
 		return grant.Cursor{}, err
 	}
-	n.taints.Store(&node.Spec.Taints)
+	n.setTaints(node.Spec.Taints)
 	var lent grant.Resources
 	var handled grant.Cursor
 	n.client.Do(func(_ mono.Time, s *session.Core) {

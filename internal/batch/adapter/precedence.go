@@ -43,6 +43,16 @@ func (a precedence) holdsBack(p *pod) bool {
 
 func (c *core) isAhead(id uid) bool { return c.pods[id] != nil && c.pods[id].triesAhead > 0 }
 
+// tryAfresh gives a pod that lacks a spec all of its tries, and the first at once.
+func (c *core) tryAfresh(id uid) {
+	if p := c.pods[id]; p != nil {
+		c.precedence.remove(p)
+		if c.precedence.add(p); p.triesAhead > 0 {
+			c.touch(id)
+		}
+	}
+}
+
 // tried takes the news that a pod got no spec though the API server answers. If it has tries left, the next comes at once, since others wait.
 func (c *core) tried(id uid) {
 	switch p := c.pods[id]; {

@@ -54,6 +54,9 @@ func (t *term) sync(id uid) error {
 	case f.stage == unprepared:
 		t.node.begin()
 		err := t.prepare(ctx, o)
+		if errors.Is(err, errShown) {
+			t.locked(func(now mono.Time) { t.core.endTurn(now, t.core.pods[id]) })
+		}
 		t.countTry(id, err)
 		return err
 	case f.stage == lost:
@@ -62,7 +65,11 @@ func (t *term) sync(id uid) error {
 		}
 	case f.stage == ended:
 		var err error
-		if f.end.Detail, err = withMessage(ctx, t.logs.brokers, f.container, f.end, t.queue.NumRequeues(id) >= messageTries); err != nil {
+		lastTry := t.queue.NumRequeues(id) >= messageTries
+		if f.forbidden, err = t.whyForbidden(ctx, o.Pod, f); err != nil && !lastTry {
+			return err
+		}
+		if f.end.Detail, err = withMessage(ctx, t.logs.brokers, f.container, f.end, lastTry); err != nil {
 			return err
 		}
 	}

@@ -207,12 +207,17 @@ func (t *term) forget(now mono.Time, id uid) {
 	t.core.gone(now, id)
 }
 
+// oldestFirst returns every pod. The client's lock is held.
+func (t *term) oldestFirst() []*object {
+	return slices.SortedFunc(maps.Values(t.objects), func(a, b *object) int {
+		return cmp.Or(a.CreationTimestamp.Compare(b.CreationTimestamp.Time), cmp.Compare(a.Name, b.Name))
+	})
+}
+
 // touchAll has every pod looked at, oldest first. The client's lock is held.
 func (t *term) touchAll() {
 	t.options.Logger.Info("scheduling pods", "schedulerName", t.name, "unfinished", len(t.objects))
-	for _, o := range slices.SortedFunc(maps.Values(t.objects), func(a, b *object) int {
-		return cmp.Or(a.CreationTimestamp.Compare(b.CreationTimestamp.Time), cmp.Compare(a.Name, b.Name))
-	}) {
+	for _, o := range t.oldestFirst() {
 		if p := t.core.pods[uid(o.UID)]; p != nil {
 			t.core.enqueue(p)
 		}

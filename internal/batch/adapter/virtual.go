@@ -44,7 +44,14 @@ func (c virtualKind) retry(now mono.Time, p *pod, why container.Refusal) {
 }
 
 func (c virtualKind) reminded(now mono.Time, p *pod) {
-	if p.turn != nil && p.turn.until <= now && !p.turn.room.IsZero() {
+	if p.turn != nil && p.turn.until <= now {
+		c.endTurn(now, p)
+	}
+}
+
+// endTurn frees any room that is kept for a pod, which gets precedence instead.
+func (c *core) endTurn(now mono.Time, p *pod) {
+	if p != nil && p.turn != nil && !p.turn.room.IsZero() {
 		c.letGo(now, p.turn)
 		c.precedence.add(p)
 		c.touch(p.uid)

@@ -155,7 +155,7 @@ func (c *Core) HasUnsavedStates() bool { return len(c.unsaved.Tasks) > 0 }
 
 // Mark returns how far the Core has come.
 func (c *Core) Mark() Mark {
-	if c.word != "" && len(c.later) == 0 && !c.holdsEnds() { // Otherwise the link is not where the tasks are.
+	if c.word != "" && len(c.later) == 0 && !c.holdsEnds() && !c.owesCancels() { // Otherwise the link is not where the tasks are.
 		c.read = c.link.Read()
 	}
 	return Mark{Next: c.next, Submitted: c.counts.Submitted, Read: c.read, restores: c.restores}

@@ -120,7 +120,14 @@ func (c *Core) doSlice(now mono.Time, j *job) {
 	}
 	for range min(SliceTasks, work.uncancelled) {
 		work.uncancelled--
-		c.cancel(now, j.ID+TaskID(work.uncancelled))
+		switch id := j.ID + TaskID(work.uncancelled); {
+		case c.tasks.get(id) != nil:
+			c.cancel(now, id)
+		case j.cancelledWhole:
+			c.stopStray(id, container.StopJob)
+		default:
+			c.stopStray(id, container.StopAttempt)
+		}
 	}
 	if work.uncancelled == 0 {
 		j.chore, j.row.Cancelling = nil, false

@@ -69,6 +69,7 @@ type Core struct {
 	nodesUnseenUntil mono.Time
 	strays           strays
 	cancelledJobs    []*job // See repeatJobCancels.
+	finalCancels     finalCancels
 	specs
 	jobs
 	teams
@@ -106,8 +107,8 @@ func NewCore(queue string, observer Observer) *Core {
 		jobs: jobs{open: map[TaskID]*job{}, dependents: map[TaskID][]*job{}}, usage: map[UsageKey]*pb.Usage{},
 		teams:      teams{policy: new(pb.Teams), numbers: map[string]placement.Team{}},
 		collection: collection{backlog: newBacklog(), collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}},
-		strays:     strays{},
-		specs:      specs{reserved: map[int]grant.Resources{}},
+		strays:     strays{}, finalCancels: finalCancels{},
+		specs: specs{reserved: map[int]grant.Resources{}},
 	}
 	placer.ConstraintOf = c.laneOf
 	placer.DueOf = func(t *task) placement.Due { return t.job.due }
@@ -162,6 +163,7 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 	case t == nil: // It keeps its room, and is left to finish.
 		if queue, id := TaskOf(r.ID); queue == c.queue {
 			c.strays[id] = r
+			c.heedFinalCancel(r)
 		}
 		return
 	case t.hasCounted(r.ID): // It was early, or it ended after the ledger's backup.
@@ -202,6 +204,7 @@ func (c *Core) leaveSession() {
 	c.word, c.session, c.stops, c.cancelledJobs, c.later = "", nil, nil, nil, nil
 	c.finder, c.hindsight, c.early = session.Finder{}, hindsight{}, early{}
 	clear(c.strays)
+	clear(c.finalCancels)
 	c.dropPicks()
 	c.leaveGroups()
 	if c.inPhase[starting]+c.inPhase[running] == 0 {

@@ -16,7 +16,6 @@ type RealStore interface {
 	Apply(*pb.Entry) ([]Task, error)
 	Load(Observer) (*Core, error)
 	Stored
-	Get(TaskID) (Task, error)
 	CheckpointsToDelete(from TaskID) ([]TaskID, error)
 	OutputHeldBy(team string) (grant.Bytes, error)
 	ReadOutput(TaskID, *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error)

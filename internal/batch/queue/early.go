@@ -137,6 +137,8 @@ func (c *Core) judgeAhead(now mono.Time) {
 				if t := c.taskOf(e.ID); t != nil {
 					e.early = (e.early || isEarly) && (outcome(e.End) != Cancelled || isOwnStop(e.Record) && !t.cancelling)
 					c.countEnd(now, t, e.ending)
+				} else if !e.ranAgain {
+					c.heedFinalCancel(e.Record)
 				}
 			})
 		}

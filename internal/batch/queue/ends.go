@@ -19,6 +19,7 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	t := c.taskOf(r.ID)
 	if c.forgetStray(r.ID); t == nil {
+		c.heedFinalCancel(r)
 		return
 	}
 	ranAgain := c.ranAgain(t, r.ID)

@@ -37,6 +37,7 @@ type job struct {
 	due      placement.Due // Only [Core.setDue] changes it.
 
 	cancelledWhole bool // By [Core.CancelJob] of this Core.
+	cancelFound    bool // The ledger shows that it was cancelled as a whole. It may end before that is repeated.
 }
 
 // jobs is the listed jobs that are not final.
@@ -185,7 +186,7 @@ func (c *Core) closeIfOver(now mono.Time, j *job) {
 	}
 	m := j.row.GetJob()
 	m.FinishedAt, m.After = timeTo(c.wall(now)), nil
-	j.row.KeepsSpecs = j.row.GetKeepsSpecs() && m.GetSucceeded() < m.GetTasks()
+	j.row.KeepsSpecs = j.row.GetKeepsSpecs() && !j.cancelFound && m.GetSucceeded() < m.GetTasks()
 	c.closeJob(j)
 }
 

@@ -54,6 +54,7 @@ func afterAny(jobs ...TaskID) func(*pb.SubmitJobRequest) {
 }
 
 func (w *storedWorld) beginRetry(m *pb.RetryJobRequest) error {
+	w.repeatCancels()
 	err := w.RetryJob(must(ReadRetry(w.store, m)), m, "")
 	w.save()
 	return err

@@ -109,15 +109,16 @@ func (c *Core) Cancel(now mono.Time, id TaskID) {
 			c.note(t)
 		}
 	}
+	if c.tasks.get(id) == nil {
+		c.stopStray(id, container.StopTask)
+	}
 	c.cancel(now, id)
 }
 
 // cancel is Cancel for a task that goes with its job or its group.
 func (c *Core) cancel(now mono.Time, id TaskID) {
 	switch t := c.tasks.get(id); {
-	case t == nil:
-		c.stopStray(id, container.StopTask)
-	case t.cancelling:
+	case t == nil, t.cancelling:
 	case t.phase.queued() && (c.session != nil || c.neverAsked(t)):
 		c.cancelQueued(now, t)
 	default:

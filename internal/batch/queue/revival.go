@@ -21,8 +21,8 @@ import (
 // [Core.Revive]. The job's row says how far that has come, so another leader goes on from there, and the job starts
 // nothing until all of it is stored.
 //
-// What the driver reads must still be true when the Core takes it. So it lets no other call of RetryJob, Revive, Dismiss or DropSpecs
-// come between a read and the save of what followed from it.
+// What the driver reads must still be true when the Core takes it. So it lets no other call of RetryJob, Revive, Dismiss, DropSpecs
+// or RepeatCancels come between a read and the save of what followed from it.
 
 const (
 	// retryKeysKept bounds those in a job's row. The store keeps them all.
@@ -36,6 +36,8 @@ var ErrNoRetry = errors.New("it can't be retried")
 
 // Stored is what a revival reads.
 type Stored interface {
+	// Get returns a task, or ErrNotFound.
+	Get(id TaskID) (Task, error)
 	// Job returns a listed job, or ErrNoJob.
 	Job(id TaskID) (*pb.JobRow, error)
 	// ListJobs returns some of the jobs that a request asks for, and where to go on, which is zero at the end.
@@ -99,7 +101,7 @@ func (c *Core) RetryJob(stored *StoredJob, m *pb.RetryJobRequest, scope string) 
 		row = j.row
 	}
 	switch {
-	case j == nil && !JobIsFinal(row.GetJob()):
+	case j == nil && !JobIsFinal(row.GetJob()), len(c.finalCancels) > 0:
 		return ErrUnsettled
 	case stored.hadKey, slices.Contains(row.GetRetryKeys(), m.GetKey()), row.GetJob().GetSucceeded() == row.GetJob().GetTasks():
 		return nil
@@ -230,6 +232,9 @@ func (r *Revival) read(s Stored) (err error) {
 
 // Revive takes what ReadRevivals returned. It reports false if all of it has to wait for jobs that are still being cancelled.
 func (c *Core) Revive(now mono.Time, read []*Revival) (advanced bool) {
+	if len(c.finalCancels) > 0 {
+		return false
+	}
 	c.reviving = slices.Concat(c.reviving[len(read):], c.reviving[:len(read)])
 	for _, r := range read {
 		j := c.open[r.job]

@@ -47,15 +47,24 @@ func (c *Core) heedCancel(t *task, r *container.Record) {
 	if !isCancel(r) {
 		return
 	}
-	if !t.cancelling {
+	if !t.cancelling || !t.dismissed && t.job.row.GetKeepsSpecs() { // It may be going with an earlier step, or a peer.
 		t.dismissed = t.job.Listed
 		c.markCancelling(t)
 		c.note(t)
 	}
-	if j := t.job; r.StopReason == container.StopJob && j.Listed && !j.cancelledWhole && !slices.Contains(c.cancelledJobs, j) {
-		c.cancelledJobs = append(c.cancelledJobs, j)
+	if r.StopReason == container.StopJob && t.job.Listed {
+		c.heedJobCancel(t.job)
 	}
 }
+
+func (c *Core) heedJobCancel(j *job) {
+	if !j.cancelledWhole && !slices.Contains(c.cancelledJobs, j) {
+		j.cancelFound, c.cancelledJobs = true, append(c.cancelledJobs, j)
+	}
+}
+
+// owesCancels reports whether the ledger has shown any that are yet to be repeated.
+func (c *Core) owesCancels() bool { return len(c.finalCancels)+len(c.cancelledJobs) > 0 }
 
 // repeatJobCancels is for the tasks that had no container to stop. It waits until all of a job's ends have counted.
 func (c *Core) repeatJobCancels(now mono.Time) {

@@ -110,6 +110,7 @@ func (p *schedulerProcess) step() {
 	}
 	p.core.SetPaused(now >= p.control.world.scenario.Duration)
 	p.client.Step(p.now())
+	p.core.RepeatCancels(p.now(), p.core.FinalCancels()) // No job is listed, so there is nothing to read.
 	for _, wanted := range p.core.Wanted() {
 		p.core.Loaded(wanted.Task, p.specs[wanted.Task])
 		p.work.after(0)

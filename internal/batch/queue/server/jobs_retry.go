@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/internal/pki"
@@ -166,6 +167,26 @@ func (t *term) keepReviving() error {
 		}
 	}
 	return context.Cause(t.ctx)
+}
+
+// keepRepeatingCancels reads the final tasks whose cancels the Core has found in the ledger. Each Ready wakes it while any is left.
+func (t *term) keepRepeatingCancels() error {
+	for {
+		select {
+		case <-t.cancels:
+		case <-t.ctx.Done():
+			return nil
+		}
+		var tasks []queue.CancelledTask
+		t.client.Do(func(mono.Time, *session.Core) { tasks = t.core.FinalCancels() })
+		err := t.withFinalJobs(func(s *store.Store) (err error) {
+			tasks, err = queue.ReadCancelled(s, tasks)
+			return err
+		}, func(now mono.Time) { t.core.RepeatCancels(now, tasks) })
+		if err != nil && !errors.Is(err, ErrStandby) {
+			return t.readFailed(err)
+		}
+	}
 }
 
 // cancelForGood follows CancelJob, for a job that was final by then, so that no retry revives it.

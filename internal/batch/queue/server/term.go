@@ -50,6 +50,7 @@ type term struct {
 	hungry    chan struct{} // The Core wants specs.
 	cramped   chan struct{} // A submission was refused for want of disk.
 	revivals  chan struct{} // A job is being retried.
+	cancels   chan struct{} // The Core has cancels of final tasks to repeat.
 	finalJobs sync.Mutex    // See withFinalJobs.
 	wasOlder  bool          // The last leader may have been of 0.4.0.
 	estimates estimates
@@ -82,6 +83,7 @@ func (s *Scheduler) newTerm(number uint64, core *queue.Core, head *pb.Head) (*te
 		born:   mono.Now().Add(-time.Duration(head.GetProgress().GetAgeMicros()) * time.Microsecond),
 		urgent: make(chan struct{}, 1), hungry: make(chan struct{}, 1), nextSave: make(chan struct{}), waiters: waiters{},
 		cramped: make(chan struct{}, 1), revivals: make(chan struct{}, 1), keys: keys{claimed: map[string]chan struct{}{}},
+		cancels: make(chan struct{}, 1),
 	}
 	t.wasOlder = head.GetFormat() <= store.Format2
 	t.ctx, t.end = context.WithCancelCause(context.Background())
@@ -112,6 +114,7 @@ func (t *term) run(ctx context.Context) error {
 	parts.Go(func() { t.end(t.keepSaving(ctx)) })
 	parts.Go(func() { t.end(t.keepLoading()) })
 	parts.Go(func() { t.end(t.keepReviving()) })
+	parts.Go(func() { t.end(t.keepRepeatingCancels()) })
 	parts.Go(func() { t.end(t.watchLead()) })
 	parts.Go(t.followTeams)
 	parts.Go(func() { t.collector.Run(t.ctx) })
@@ -171,6 +174,9 @@ func (h handler) Ready(now mono.Time, s *session.Core) {
 	h.Core.Ready(now, s)
 	if h.WantsSpecs() {
 		signal(h.term.hungry)
+	}
+	if h.HasFinalCancels() {
+		signal(h.term.cancels)
 	}
 	if h.HasExits() {
 		h.term.collector.Wake()

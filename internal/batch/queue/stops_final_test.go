@@ -38,11 +38,12 @@ func TestARestoredQueueCancelsForGoodAJobWhoseTasksAllHadContainers(t *testing.T
 }
 
 func TestAfterARestoreTheRetryOfAnEarlierJobRevivesNoCancelledStep(t *testing.T) {
-	for name, story := range map[string]struct{ openInBackup, stillStopping, failOver bool }{
+	for name, story := range map[string]struct{ openInBackup, abandonedFirst, stillStopping, failOver bool }{
 		"final in the backup": {},
 		"open in the backup":  {openInBackup: true},
 		"still stopping":      {stillStopping: true},
 		"open and stopping":   {openInBackup: true, stillStopping: true},
+		"being cancelled":     {openInBackup: true, abandonedFirst: true, stillStopping: true},
 		"under a new leader":  {failOver: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -64,7 +65,9 @@ func TestAfterARestoreTheRetryOfAnEarlierJobRevivesNoCancelledStep(t *testing.T)
 			w.Core.Cancel(w.now, part)
 			w.settle()
 			stopping := w.running()
-			restore()
+			if restore(); story.abandonedFirst { // As when the old ends take several changes.
+				w.abandon(w.now, part, first)
+			}
 			if w.settleFor(2 * mendWithin); story.failOver {
 				w.failOver()
 				w.settle()

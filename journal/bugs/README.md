@@ -9,6 +9,7 @@
 - [A call had two copies of the script's globals, and its result rewrote the caller's class](a-call-had-two-copies-of-its-globals.md)
 - [A call to a node outlived its link](a-call-to-a-node-outlived-its-link.md)
 - [With `network: host`, an outgoing call took a task's port](a-call-took-a-host-tasks-port.md)
+- [A cancel from before the upgrade was revived](a-cancel-from-before-the-upgrade-was-revived.md)
 - [A cancel was lost beside a retry](a-cancel-was-lost-beside-a-retry.md)
 - [A carriage return split a line of `--tasks`](a-carriage-return-split-a-task.md)
 - [A checkpoint folder hid the image's files](a-checkpoint-hid-an-images-files.md)
@@ -104,15 +105,19 @@
 - [A paused node blamed its disk](a-paused-node-blamed-its-disk.md)
 - [A pod blamed a Secret that was there](a-pod-blamed-a-secret-that-was-there.md)
 - [A pod ran on after its exit](a-pod-ran-on-after-its-exit.md)
+- [A pod ran past a new NetworkPolicy](a-pod-ran-past-a-new-policy.md)
 - [A lent pod that never started was recorded as exited](a-pod-that-never-started-had-exited.md)
 - [A pod that signalled itself ran for ever](a-pod-that-signalled-itself-ran-for-ever.md)
+- [A pod could use up its link's tables of filters](a-pod-used-up-its-filter-tables.md)
 - [A pod's CPU limit was ignored](a-pods-cpu-limit-was-ignored.md)
+- [A pod's times were the adapter's](a-pods-times-were-the-adapters.md)
 - [A private output was saved open to all](a-private-output-was-saved-open-to-all.md)
 - [A queue's damage went unseen](a-queues-damage-went-unseen.md)
 - [A race killed sheltered containers](a-race-killed-sheltered-containers.md)
 - [A reclaimed pod that exited with 0 on SIGTERM completed its Job](a-reclaimed-pod-succeeded-on-its-notice.md)
 - [A refusal named no cause](a-refusal-named-no-cause.md)
 - [A refused input fills the quota](a-refused-input-fills-the-quota.md)
+- [A refused member failed its group](a-refused-member-failed-its-group.md)
 - [A refused pod waited for ever](a-refused-pod-waited-for-ever.md)
 - [`job submit` said that it was refused, and the job was added](a-refused-submission-was-added.md)
 - [An attempt began from nothing when the store's mount went during its wait](a-remount-hid-a-checkpoint.md)
@@ -146,10 +151,12 @@
 - [A salvage converted the folder that it read](a-salvage-converted-its-source.md)
 - [A scheduler with no broker looked well](a-scheduler-without-brokers-looked-well.md)
 - [A second restore cancelled a step](a-second-restore-cancelled-a-step.md)
+- [A second restore counted an early attempt](a-second-restore-counted-an-early-attempt.md)
 - [A second rollback went unnoticed](a-second-rollback-went-unnoticed.md)
 - [A secret replaced an input](a-secret-replaced-an-input.md)
 - [A leftover server's filter was killed with the output that it held](a-servers-filter-was-killed-with-it.md)
 - [A service with a high score outranked the decoy](a-service-outranked-the-decoy.md)
+- [After the clock was set, files passed for newer or older than they were](a-set-clock-misdated-files.md)
 - [A file in a shared folder kept an id of one container](a-shared-file-kept-a-drawn-id.md)
 - [A shared folder that was named through a link showed what is hidden](a-shared-link-showed-the-store.md)
 - [A shell on a terminal missed the end of its input](a-shell-on-a-terminal-missed-the-end-of-its-input.md)
@@ -161,14 +168,18 @@
 - [A slow path to the ledger never recovered](a-slow-path-to-the-ledger-never-recovered.md)
 - [One changed bit in a snapshot's index dropped acknowledged writes](a-snapshots-index-had-no-checksum.md)
 - [A sound backup of the queue was called damaged](a-sound-backup-was-called-damaged.md)
+- [After a restore of etcd, a stale scheduler left an admitted pod unbound](a-stale-scheduler-left-a-pod-unbound.md)
 - [A start that crossed an agent's restart was reported lost](a-start-crossed-an-agents-restart.md)
+- [Another scheduler's pod on the virtual Node never went](a-stray-pod-never-went.md)
 - [After a restore, a late agent lost the containers that the backup knew](a-stray-shortened-its-neighbours-lease.md)
 - [A new submission mended only a few damaged chunks](a-submission-mended-few-chunks.md)
 - [The test of two teams failed when its surge cost no work](a-surge-that-cost-nothing.md)
 - [An agent overwrote the id of a store that was put back](a-swap-overwrote-the-stores-id.md)
+- [A taint on the virtual Node was ignored](a-taint-on-the-virtual-node-was-ignored.md)
 - [A port that was taken cost a task its whole network](a-taken-port-cost-a-task-its-network.md)
 - [A takeover reset a task's counts, a dead node held every collector, and refusals wrote to the CA's file](a-takeover-forgave-a-tasks-strikes.md)
 - [After a takeover, a group's last pod waited for peers that had finished](a-takeover-forgot-a-groups-finished-pods.md)
+- [A takeover ignored priority](a-takeover-ignored-priority.md)
 - [After a restore, a task had two containers](a-task-had-two-containers-after-a-restore.md)
 - [A task that could never start let small tasks starve the large ones of a team with a quota](a-task-that-fits-nowhere-let-large-ones-starve.md)
 - [A task that was taken back to 0.3.0 waits](a-task-that-was-taken-back-waits.md)
@@ -182,7 +193,9 @@
 - [A pod whose second container missed a frozen plugin ran for ever](a-thawed-plugin-hid-a-lost-container.md)
 - [A node that thawed during a restore took a later attempt's mark](a-thawed-restore-took-the-mark.md)
 - [A node that was paused in its last sync replaced a newer checkpoint](a-thawed-sync-replaced-a-checkpoint.md)
+- [A pod that a volume tied to a full node was retried every 8 s](a-tied-pod-was-retried.md)
 - [A lent pod that had succeeded was shown as failed with 143](a-true-success-became-143.md)
+- [A unit's own commands ran before its hold](a-units-own-commands-ran-before-its-hold.md)
 - [A visible folder inside a shared one could be written](a-visible-folder-in-a-shared-one-was-writable.md)
 - [With no adapter, a service waited for a lent pod that it had preempted](a-webhook-kept-a-service-waiting.md)
 - [A machine that woke killed expired work late](a-woken-machine-killed-late.md)
@@ -217,6 +230,7 @@
 - [A task that fit no node halved its team's share](an-unfit-task-cut-its-teams-share.md)
 - [A count of kills that could not be read passed for zero](an-unread-count-of-kills-was-zero.md)
 - [A `helm upgrade` took down a second broker](an-upgrade-took-a-second-broker.md)
+- [A large write to a dead server succeeds](an-upload-to-a-dead-server-succeeds.md)
 - [Another job's retry revived a cancelled task](another-jobs-retry-revived-a-cancelled-task.md)
 - [Argo could count a kill as a step's own failure](argo-counted-a-kill-as-a-failure.md)
 - [The authority locked out rightful holders, and missed some that it revoked](authority-locked-out-or-let-in.md)
@@ -243,6 +257,7 @@
 - [Deadlines on a node fell early, or late](deadlines-on-a-node-fell-early-or-late.md)
 - [Deleting scratch space slowed a service for half a minute](deleting-scratch-slowed-services.md)
 - [`run --detach` took a silent pipe for an empty one](detach-took-a-silent-pipe-for-empty.md)
+- [Batch's dirty pages kept a service from its memory](dirty-pages-kept-a-service-from-its-memory.md)
 - [A task that outgrew a disk starved its node](disk-filler-starves-node.md)
 - [After a restore of the ledger, `drain --wait` called a busy node empty](drain-called-a-busy-node-empty-after-a-restore.md)
 - [Names that the kernel could drop kept a task out](dropped-memory-counted-as-used.md)
@@ -309,7 +324,9 @@
 - [Late restores in harsh spikes](late-restores-in-harsh-spikes.md)
 - [A layer lost files in a loss of power, on Btrfs](layer-was-not-on-a-btrfs-disk.md)
 - [Pages freed with MADV_FREE were lent, or made permanent](lazily-freed-pages.md)
+- [The disks that lent pods write to went unwatched](lent-pods-disks-went-unwatched.md)
 - [Lent pods used up the agent's threads, and a reclaim was late](lent-pods-used-up-the-agents-threads.md)
+- [Thirteen listed bugs had no test](listed-bugs-had-no-test.md)
 - [`sublet logs` failed inside a task](logs-failed-inside-a-task.md)
 - [One talkative task shut a node for good](long-log-shut-a-node.md)
 - [Looks at leftover processes starved a service](looks-at-leftovers-starved-a-service.md)
@@ -395,6 +412,7 @@
 - [Secrets rested unencrypted](secrets-rested-unencrypted.md)
 - [Under systemd, some services were not found, or not kept apart from batch](service-not-found-or-not-kept-apart.md)
 - [Tasks that were set aside kept a node empty](set-aside-tasks-kept-a-node-empty.md)
+- [Batch makes another program's cache active (open)](shared-cache-turns-active.md)
 - [With `shared` folders, every team's bare commands were one user](shared-folder-one-user.md)
 - [A task with little memory took ten seconds to free](shared-mappings-were-slow-to-free.md)
 - [Sleeping containers were evicted for CPU beside idle services](sleepers-were-evicted-for-cpu.md)
@@ -450,6 +468,7 @@
 - [Two short outages during one copy ran a finished task again](two-outages-reran-a-finished-task.md)
 - [`run` saved one output over another](two-outputs-had-one-local-name.md)
 - [With one member down, two restarts stop the ledger](two-restarts-stop-the-ledger.md)
+- [Two surges closed an idle node for an hour](two-surges-closed-a-node-for-an-hour.md)
 - [Two tests of the broker counted spare connections as links](two-tests-counted-spares-as-links.md)
 - [Two of the node's tests failed once each on overloaded cores (not repeated)](two-tests-failed-once-on-overloaded-cores.md)
 - [An upgrade from 0.2.0 runs a task again whose output was being stored](upgrade-reruns-an-exit.md)
@@ -465,3 +484,4 @@
 - [The console's work gained was too high](work-gained-too-high.md)
 - [Work that a frozen agent had admitted was launched after the hold](work-was-launched-after-its-hold.md)
 - [On XFS, a task within its scratch space failed as over_disk](xfs-task-failed-over-disk.md)
+- [Files that take turns on an XFS pass for a full disk (open)](xfs-turnover-kills-batch.md)

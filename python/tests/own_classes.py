@@ -1,5 +1,6 @@
 """A script whose calls use its own classes and globals. It prints the same on either kind of pool."""
 
+import os
 import sys
 import threading
 from concurrent.futures import ProcessPoolExecutor
@@ -63,13 +64,14 @@ def switch(name: str) -> bool:
 def forget() -> None:
     global model
     model = ""
+    os.environ["FORGOTTEN"] = os.environ.get("FORGOTTEN", "") + "x"
 
 
 def load_lazily(_: int) -> int:
     global model, rate
     if not model:
         model, rate = "lazy", 7
-    return rate
+    return rate * len(os.environ["FORGOTTEN"])
 
 
 def required() -> list[str]:

@@ -14,6 +14,8 @@ FOLDER = "/tmp/.sublet"
 PROGRAM, SETUP, CALLS, RESULTS = (f"{FOLDER}/{name}" for name in ("worker.zip", "setup", "calls", "results"))
 _ENOUGH_RESULTS = 32 << 20
 """With so many bytes to give back, a task leaves its other calls to another."""
+_WHOLE_TASK = 60.0
+"""The seconds that a call counts for if no other can follow it, so that its like are sent one to a task."""
 
 RAISED = 75
 """A task's exit code if anything raised. Its node may have caused that, as by a fault of its network, and then has it run again."""
@@ -59,52 +61,36 @@ def _set_state(set_state: Callable[[type, object], object], classes: list[type],
     return set_state(made, state)
 
 
-def _attributes(classes: list[type]) -> list[tuple[type, set[str]]]:
-    return [(made, set(vars(made))) for made in classes]
-
-
-def _remove_added(classes: list[tuple[type, set[str]]]) -> None:
-    """cloudpickle finds a class again, and sets only the attributes that it brings."""
-    for used, attributes in classes:
-        for added in vars(used).keys() - attributes:
-            type.__delattr__(used, added)
-
-
 class _Initialized:
     """What a task's calls share: the globals, functions and classes of its initializer, as that left them."""
 
     def __init__(self, initializer: bytes) -> None:
-        self._initializer = initializer
-        self._own_classes = self._calls_classes = _attributes([])
-        self._initialize()
-
-    def _initialize(self) -> None:
-        _remove_added(self._own_classes)
         self._modules: dict[str, dict[str, Any]] = {}
         self._objects: ById = {}
-        if self._initializer:
-            unpickler = _Unpickler(self._initializer, self._modules, {})
+        if initializer:
+            unpickler = _Unpickler(initializer, self._modules, {})
             (call, passed), self._objects = unpickler.load(), unpickler.load()
-            self._own_classes = _attributes(unpickler.classes)
             if passed:
                 self._modules.setdefault("__main__", {"__name__": "__main__"}).update(passed)
             call()
         self._left = [(names, dict(names)) for names in self._modules.values()]
+        self._classes: list[tuple[type, set[str]]] = []
 
     def load(self, function: bytes) -> tuple[Any, ById]:
-        """Makes all else anew, since a call may change it.
-
-        A call's assignment to one of those globals may go with changes to any other. Neither keeping nor undoing it alone is right.
-        """
-        _remove_added(self._calls_classes)
-        if any(names.get(name) is not value for names, left in self._left for name, value in left.items()):
-            self._initialize()
+        """Makes all else anew, since a call may change it."""
+        for used, attributes in self._classes:  # cloudpickle finds a class again, and sets only the attributes that it brings.
+            for added in vars(used).keys() - attributes:
+                type.__delattr__(used, added)
         unpickler = _Unpickler(function, dict(self._modules), self._objects)
         call, definitions = unpickler.load()
         for names, left in self._left:
             names.update(left)
-        self._calls_classes = _attributes(unpickler.classes)
+        self._classes = [(made, set(vars(made))) for made in unpickler.classes]
         return call, definitions
+
+    def is_spoilt(self) -> bool:
+        """A call's assignment to one of those globals may go with changes to any other. Neither keeping nor undoing it alone is right."""
+        return any(names.get(name) is not value for names, left in self._left for name, value in left.items())
 
 
 def _failure(error: BaseException) -> tuple[bytes, str]:
@@ -158,9 +144,10 @@ def main() -> int:
                 (value, text), code = _failure(error), RAISED
             if os.getpid() != worker:
                 return 0
-            pickle.dump((value, text, time.monotonic() - began), results)
+            spoilt = initialized.is_spoilt()
+            pickle.dump((value, text, time.monotonic() - began + spoilt * _WHOLE_TASK), results)
             until = until or began + seconds
-            if time.monotonic() > until or results.tell() > _ENOUGH_RESULTS:
+            if spoilt or time.monotonic() > until or results.tell() > _ENOUGH_RESULTS:
                 break
     return code
 

@@ -1,6 +1,6 @@
 # A group that is cancelled just after an upgrade runs again at a restore
 
-**Found by** the independent test of [the fix that keeps a stop's reason](a-restored-queue-guessed-at-stops.md). It is open, as `cancel-during-an-upgrade`.
+**Found by** the independent test of [the fix that keeps a stop's reason](a-restored-queue-guessed-at-stops.md). It is open, as `restore-loses-an-old-cancel`.
 
 **How it showed.** Every program was upgraded from 0.4.0, and the queue backed up. A group was cancelled 2 s later, and a restore ran it again. After 7 s the cancel held.
 
@@ -16,4 +16,4 @@ reads a stop with none as a restart, as in 0.4.0. The guess that the earlier fix
 
 **Left to try.** Refuse only the stop while the upgrade is near, so that the scheduler sends it again. That needs a new answer from the ledger.
 
-**Test.** `TestARestoredQueueKeepsAGroupsCancelFromBeforeTheLedgerKeptReasons` is expected to fail.
+**Test.** `TestARestoredQueueKeepsAGroupsCancelFromBeforeTheUpgrade` is expected to fail.

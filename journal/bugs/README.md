@@ -9,6 +9,7 @@
 - [A call had two copies of the script's globals, and its result rewrote the caller's class](a-call-had-two-copies-of-its-globals.md)
 - [A call to a node outlived its link](a-call-to-a-node-outlived-its-link.md)
 - [With `network: host`, an outgoing call took a task's port](a-call-took-a-host-tasks-port.md)
+- [A group that is cancelled just after an upgrade runs again at a restore](a-cancel-during-an-upgrade-loses-its-reason.md)
 - [A cancel from before the upgrade was revived](a-cancel-from-before-the-upgrade-was-revived.md)
 - [A cancel was lost beside a retry](a-cancel-was-lost-beside-a-retry.md)
 - [A carriage return split a line of `--tasks`](a-carriage-return-split-a-task.md)
@@ -83,6 +84,7 @@
 - [A ledger that was founded again lent at once](a-ledger-founded-again-lent-at-once.md)
 - [A lent pod could add capabilities that reach the machine](a-lent-pod-could-add-any-other-capability.md)
 - [A lesser pod went first](a-lesser-pod-went-first.md)
+- [A lifted taint ignored priority](a-lifted-taint-ignored-priority.md)
 - [A program with AddressSanitizer linked in stopped at its start](a-linked-in-sanitizer-stopped-the-program.md)
 - [A log that was cut to one page was not copied again](a-log-of-one-page-was-not-copied-again.md)
 - [A long fault of the store cost a checkpoint](a-long-store-fault-cost-a-checkpoint.md)
@@ -134,6 +136,7 @@
 - [An agent that restarted while its mount was gone dropped a save](a-restart-with-the-mount-gone-dropped-a-save.md)
 - [A pod that its kubelet tried to start again was awaited for ever](a-restarting-pod-was-awaited-for-ever.md)
 - [A restore kept a step of a failed job](a-restore-kept-a-step-of-a-failed-job.md)
+- [A restore turned a job's cancel into cancels of its tasks](a-restore-made-a-job-cancel-revivable.md)
 - [A restore misjudged a group's members](a-restore-misjudged-a-groups-members.md)
 - [A restore of the ledger counted old ends as new](a-restore-raised-work-lost.md)
 - [A restore ran a job beside its clean-up](a-restore-ran-a-job-beside-its-clean-up.md)
@@ -143,6 +146,7 @@
 - [After a restore a node passed for a copy, and its tasks had two containers](a-restored-node-passed-for-a-copy.md)
 - [A restored queue did not know of a retry](a-restored-queue-did-not-know-of-a-retry.md)
 - [A restored queue guessed why a container was stopped](a-restored-queue-guessed-at-stops.md)
+- [After a restore, a retry ran work that was cancelled](a-retry-undid-a-cancel-after-a-restore.md)
 - [`pki revoke` succeeded with an empty list of brokers](a-revocation-with-no-brokers-succeeded.md)
 - [The authority renewed a certificate that the ledger listed](a-revoked-serial-was-renewed.md)
 - [After a rollback, a running container was reported lost](a-rollback-reported-running-work-lost.md)
@@ -175,10 +179,12 @@
 - [A new submission mended only a few damaged chunks](a-submission-mended-few-chunks.md)
 - [The test of two teams failed when its surge cost no work](a-surge-that-cost-nothing.md)
 - [An agent overwrote the id of a store that was put back](a-swap-overwrote-the-stores-id.md)
+- [A taint held up pods that tolerate it](a-taint-held-up-pods-that-tolerate-it.md)
 - [A taint on the virtual Node was ignored](a-taint-on-the-virtual-node-was-ignored.md)
 - [A port that was taken cost a task its whole network](a-taken-port-cost-a-task-its-network.md)
 - [A takeover reset a task's counts, a dead node held every collector, and refusals wrote to the CA's file](a-takeover-forgave-a-tasks-strikes.md)
 - [After a takeover, a group's last pod waited for peers that had finished](a-takeover-forgot-a-groups-finished-pods.md)
+- [A takeover forgot why a pod was stopped](a-takeover-forgot-why-a-pod-was-stopped.md)
 - [A takeover ignored priority](a-takeover-ignored-priority.md)
 - [After a restore, a task had two containers](a-task-had-two-containers-after-a-restore.md)
 - [A task that could never start let small tasks starve the large ones of a team with a quota](a-task-that-fits-nowhere-let-large-ones-starve.md)
@@ -363,6 +369,7 @@
 - [One team could fill the store with inputs](one-team-could-fill-the-store.md)
 - [Ordinary programs were killed at every attempt beside a sleeping service](ordinary-programs-never-finished.md)
 - [An output behind a link was dropped, and the task succeeded](output-behind-a-link.md)
+- [Output crawls on a small, busy node (open)](output-crawls-on-a-busy-node.md)
 - [An output folder was half replaced](output-folder-was-half-replaced.md)
 - [Output lived only in a pipe](output-lived-only-in-a-pipe.md)
 - [Stored output went to the pool that its node had moved to](output-of-the-wrong-pool.md)
@@ -468,6 +475,7 @@
 - [Two short outages during one copy ran a finished task again](two-outages-reran-a-finished-task.md)
 - [`run` saved one output over another](two-outputs-had-one-local-name.md)
 - [With one member down, two restarts stop the ledger](two-restarts-stop-the-ledger.md)
+- [A service that is bound at the same moment as a lent pod may be rejected](two-schedulers-bind-at-once.md)
 - [Two surges closed an idle node for an hour](two-surges-closed-a-node-for-an-hour.md)
 - [Two tests of the broker counted spare connections as links](two-tests-counted-spares-as-links.md)
 - [Two of the node's tests failed once each on overloaded cores (not repeated)](two-tests-failed-once-on-overloaded-cores.md)

@@ -348,6 +348,7 @@
 - [After a boot, batch could pass the kubelet's thresholds](no-floor-after-a-boot.md)
 - [No container could start on arm64](no-start-on-arm64.md)
 - [`policy set` took nodes out of a pool whose stop was in the policy](nodes-left-a-written-stop.md)
+- [A kill blamed other processes for a service's surge](noise-took-a-surges-blame.md)
 - [Pods with an anti-affinity kept each other off an idle node for 5 minutes](nominees-blocked-each-other.md)
 - [Beside another NRI plugin, the holds of pods added up](nri-holds-add-up.md)
 - [The NRI plugin could stay disconnected for good](nri-plugin-stayed-disconnected.md)

@@ -9,4 +9,4 @@ Since the fix of groups that broke an anti-affinity, such a pod must pass kube-s
 
 **Not taken.** Binding without the filters after a restore. The adapter that takes over can't always tell that there was one.
 
-**Fix.** The test left out a step of Kubernetes' own procedure, which is to restart the scheduler. It now takes it, and the manual says so. Its checks are as before.
+**Fix.** The test left out a step of Kubernetes' own procedure, which is to restart the scheduler. It now takes it, and the manual says so. Its assertions are as before, but it covers less: the stand-in kubelet is now off after the restore, and so no longer checks bindings then.

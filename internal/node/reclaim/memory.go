@@ -1,7 +1,10 @@
 package reclaim
 
 import (
+	"cmp"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -33,17 +36,18 @@ type Memory struct {
 	dying            grant.Bytes // Held by dying containers.
 	flowedAt         mono.Time   // When that last fell.
 
-	each   []holder // The services, in the sample's order, and last the other processes.
-	grower string   // Which of them last grew most. Only a kill's detail reads it.
-	grewAt mono.Time
+	each            []holder // The services, in the sample's order, and last the other processes.
+	grower          string   // Which of them has lately grown most. Only a kill's detail reads it.
+	grewAt, notedAt mono.Time
 }
 
 // Others is what a kill's detail calls everything that is neither batch nor a service.
 const Others = "other processes"
 
 type holder struct {
-	name string
-	held grant.Bytes
+	name  string
+	held  grant.Bytes
+	grown float64 // Bytes, over about the last Restore.
 }
 
 // noteGrower comes before timeGrowth. The largest may be idle, so one that it has not seen is taken to have held all that was held before.
@@ -54,19 +58,22 @@ func (m *Memory) noteGrower(s *host.Sample) {
 	if s.At.Sub(m.grewAt) > 2*Restore { // A kill may come that long after its cause.
 		m.grower = ""
 	}
-	most := grant.MiB
+	grew, kept := false, math.Exp(-float64(s.At.Sub(m.notedAt))/float64(Restore))
 	for i, was := range m.each {
-		is := holder{Others, s.OtherMemory}
+		is := holder{name: Others, held: s.OtherMemory}
 		if i < len(s.Services) {
-			is = holder{s.Services[i].Name, s.Services[i].Memory}
+			is = holder{name: s.Services[i].Name, held: s.Services[i].Memory}
 		}
 		if is.name != was.name && m.timedAt != 0 {
-			was = holder{is.name, m.timed}
+			was = holder{name: is.name, held: m.timed}
 		}
-		if is.name == was.name && is.held-was.held > most {
-			m.grower, m.grewAt, most = is.name, s.At, is.held-was.held
+		if is.name == was.name {
+			is.grown, grew = max(0, kept*was.grown+float64(is.held-was.held)), grew || is.held-was.held > grant.MiB
 		}
 		m.each[i] = is
+	}
+	if m.notedAt = s.At; grew {
+		m.grower, m.grewAt = slices.MaxFunc(m.each, func(a, b holder) int { return cmp.Compare(a.grown, b.grown) }).name, s.At
 	}
 }
 

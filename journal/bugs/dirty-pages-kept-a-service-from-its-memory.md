@@ -30,6 +30,6 @@ Past all of it, the containers with more than their share get the quota of a pau
 The sync also writes the services' dirty pages on those disks early, and a task's later `syncfs` of a shared disk is not told of a failure that the agent's was. Its `fsync` is.
 
 **Left.** Writers pass the bound by what they write between two steps, some hundreds of MiB here, and a disk much slower than this one needs over 2 s for that. A container that has had its notice is not held.
-A writer to a file system that is mounted beneath a shared folder waits for the kernel's own timer. Lent pods are not held, since the agent does not know their disks: `lent-pods-dirty-pages`.
+A writer to a file system that is mounted beneath a shared folder waits for the kernel's own timer. [Lent pods](lent-pods-dirty-pages.md) were left out at first.
 
 **Tests.** `TestAWriterWaitsUntilItsDirtyPagesAreWrittenAndItsNeighbourDoesNot`, `TestBatchsDirtyPagesFitWhatNoServiceCanClaim`.

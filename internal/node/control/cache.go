@@ -13,8 +13,7 @@ import (
 const leastWriter = 4 * grant.MiB
 
 // HoldWriters has the next Bound stop the containers that have more than their share of the dirty pages allowed, until they or batch
-// have few. inBatch is all of batch's, which outlive a container. It returns how many there are, but for those of containers
-// that are not [Handle.WrittenOut], and whether it let any writer go.
+// have few. inBatch is all of batch's, which outlive a container. It returns how many there are, and whether it let any writer go.
 func (t *Table) HoldWriters(allowed, inBatch grant.Bytes) (dirty grant.Bytes, letGo bool) {
 	if allowed > 0 && inBatch > allowed || slices.ContainsFunc(t.containers, func(c *Container) bool { return c.standing.writer }) {
 		t.Reread() // A page turns dirty or clean with no change in any charge.
@@ -22,7 +21,7 @@ func (t *Table) HoldWriters(allowed, inBatch grant.Bytes) (dirty grant.Bytes, le
 	left, writers := inBatch, grant.Bytes(0)
 	for _, c := range t.containers {
 		own := c.State().Dirty
-		if left = max(0, left-own); own > 0 && c.WrittenOut {
+		if left = max(0, left-own); own > 0 {
 			writers, dirty = writers+1, dirty+own
 		}
 	}
@@ -30,7 +29,7 @@ func (t *Table) HoldWriters(allowed, inBatch grant.Bytes) (dirty grant.Bytes, le
 	over, share := allowed > 0 && dirty > allowed, (allowed-left)/max(1, writers)
 	for _, c := range t.containers {
 		k, was := c.State(), c.standing.writer
-		c.standing.writer = over && c.WrittenOut && k.Phase == host.Live && k.Dirty > leastWriter && (was || k.Dirty > share)
+		c.standing.writer = over && k.Phase == host.Live && k.Dirty > leastWriter && (was || k.Dirty > share)
 		letGo = letGo || was && !c.standing.writer
 	}
 	return dirty, letGo

@@ -31,8 +31,6 @@ type Handle struct {
 	Notice   time.Duration
 	Patience time.Duration
 	Started  mono.Time // When the node admitted it.
-	// WrittenOut says that its driver can have its dirty pages written. Any other would have to wait for the kernel's timer.
-	WrittenOut bool
 }
 
 // Container is one container under control. A goroutine of its own sees it through its life, so no caller waits for the kernel.

@@ -70,7 +70,7 @@ func (c *cacheCap) lower(slowly func() error) {
 }
 
 // boundDirty holds batch to so many dirty pages, and returns how far it may grow before they must be counted again. Writing begins
-// at half, so a task that is slower than its disk never waits. Lent pods are left out, since the agent does not know their disks.
+// at half, so a container that is slower than its disk never waits.
 func (h *Host) boundDirty(allowed grant.Bytes) (headroom grant.Bytes) {
 	dirty, letGo := h.table.HoldWriters(allowed, h.gauge.last.batch.Dirty)
 	if letGo {
@@ -80,5 +80,6 @@ func (h *Host) boundDirty(allowed grant.Bytes) (headroom grant.Bytes) {
 		return never
 	}
 	h.driver.WriteOut()
+	h.pods.WriteOut()
 	return allowed / 2
 }

@@ -3,8 +3,11 @@
 package linux_test
 
 import (
+	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -48,4 +51,40 @@ func TestAWriterWaitsUntilItsDirtyPagesAreWrittenAndItsNeighbourDoesNot(t *testi
 	r.until("the writer runs again", func() bool { return !waits("writer") })
 	n.Signal("end")
 	r.expectEnd("writer", container.Exited, 0)
+}
+
+func TestALentPodWaitsUntilItsDirtyPagesAreWritten(t *testing.T) {
+	n := newPodNode(t)
+	disks := filepath.SplitList(os.Getenv("SUBLET_TEST_QUOTA_DISKS"))
+	if len(disks) == 0 {
+		t.Skip("this test needs a disk that nothing else syncs, in SUBLET_TEST_QUOTA_DISKS")
+	}
+	volume, err := os.MkdirTemp(disks[0], "volume") //nolint:usetesting // It must be on that disk.
+	n.must(err)
+	t.Cleanup(func() { _ = os.RemoveAll(volume) })
+	quiet, writer := n.admit("quiet"), n.admit("writer")
+	writer.sandbox.Volumes = []string{volume}
+	quiet.run("main", 64*grant.MiB)
+	writer.run("main", 192*grant.MiB)
+	write := func() {
+		dir, err := os.Open(writer.gate.Group.Child("main").String())
+		n.must(err)
+		dd := exec.CommandContext(t.Context(), "dd", "if=/dev/zero", "of="+volume+"/data", "bs=1M", "count=64", "conv=notrunc")
+		dd.SysProcAttr = &syscall.SysProcAttr{UseCgroupFD: true, CgroupFD: int(dir.Fd())}
+		n.must(errors.Join(dd.Run(), dir.Close()))
+	}
+	waits := func(p *testPod) bool {
+		limits, err := p.gate.Group.Limits()
+		n.must(err)
+		return limits.CPU != 0
+	}
+	n.with(func() {
+		n.limits.Dirty = 16 * grant.MiB
+		// It writes again and again, since the pages may be written out before a step has seen them.
+		linuxtest.Eventually(t, "the writer waits", func() bool { write(); n.stepLocked(); return waits(writer) })
+		if waits(quiet) {
+			t.Error("one that wrote nothing waits too")
+		}
+	})
+	n.until("the writer runs again", func() bool { return !waits(writer) })
 }

@@ -54,7 +54,8 @@ func (s site) startSlices() error {
 func (h *Host) adoptPods() (err error) {
 	h.pods, err = kubelet.Open(kubelet.Config{
 		Layout: h.site.pods(), Kubernetes: h.cfg.Pods, PIDs: h.cfg.Containers.PIDs, Pool: h.cfg.Containers.Pool, Shape: h.cfg.ShapePods,
-		Gated: func() bool { return NRIConnected(h.cfg.RunDir) }, MayStart: h.mayStart, BeginOutput: h.driver.BeginOutput, Log: h.cfg.Log,
+		Gated: func() bool { return NRIConnected(h.cfg.RunDir) }, MayStart: h.mayStart, BeginOutput: h.driver.BeginOutput,
+		WriteOut: h.driver.WriteOutDiskOf, Log: h.cfg.Log,
 	})
 	if err != nil {
 		return err

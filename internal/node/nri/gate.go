@@ -106,6 +106,8 @@ func (p *Plugin) describe(pod *api.PodSandbox, c *api.Container) (s kubelet.Sand
 		}
 		if strings.HasPrefix(inside, "containers/") {
 			terminationLog = m.GetSource()
+		} else if m.GetType() == "bind" && slices.Contains(m.GetOptions(), "rw") {
+			s.Volumes = append(s.Volumes, m.GetSource())
 		}
 		if m.GetDestination() == "/dev/shm" && strings.Contains(m.GetSource(), "/"+pod.GetId()+"/") { // With hostIPC it is the machine's.
 			s.Shm = m.GetSource()

@@ -4,6 +4,7 @@ package nri
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/containerd/nri/pkg/api"
@@ -54,5 +55,18 @@ func TestAKillIsNeverSentToTheMachinesOwnSharedMemory(t *testing.T) {
 		if s.Shm != want || s.IPC != "" || s.Dir != "/data/pods/a/" || log != "/data/pods/a/containers/main/1f" {
 			t.Errorf("with /dev/shm from %s: %+v, and the termination log %q", source, s, log)
 		}
+	}
+}
+
+func TestAPodsVolumesAreTheMountsThatItCanWriteTo(t *testing.T) {
+	bind := func(source, mode string) *api.Mount {
+		return &api.Mount{Type: "bind", Source: source, Options: []string{"rbind", "rprivate", mode}}
+	}
+	s, _ := (&Plugin{Root: root}).describe(&api.PodSandbox{Uid: "a"}, &api.Container{Mounts: []*api.Mount{
+		{Type: "proc", Source: "proc"}, bind("/data/pods/a/volumes/scratch", "rw"), bind("/data/pods/a/volumes/settings", "ro"),
+		bind("/data/pods/a/containers/main/1f", "rw"), bind("/mnt/results", "rw"),
+	}})
+	if !slices.Equal(s.Volumes, []string{"/data/pods/a/volumes/scratch", "/mnt/results"}) {
+		t.Errorf("got %q", s.Volumes)
 	}
 }

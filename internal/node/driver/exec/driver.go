@@ -129,7 +129,7 @@ type Driver struct {
 	guards  sync.WaitGroup
 	closing atomic.Bool
 
-	writingOut sync.Map // The folders whose disks are being written out.
+	writingOut sync.Map // The paths that are being looked up, and the devices that are being written out.
 }
 
 // liveSet is the containers that have been started and have not ended, for the guards.

@@ -40,7 +40,7 @@ type task struct {
 
 func (l Layout) handle(r *record) control.Handle {
 	return control.Handle{
-		ID: r.ID, Parent: l.Batch, Group: l.group(r.ID), Folder: l.folder(r.ID), WrittenOut: true,
+		ID: r.ID, Parent: l.Batch, Group: l.group(r.ID), Folder: l.folder(r.ID),
 		Request: r.Request, CPULimit: r.CPULimit, Priority: r.Priority, Notice: r.Notice, Patience: r.Patience, Started: r.Started,
 	}
 }

@@ -54,7 +54,9 @@ type Config struct {
 	MayStart func(admitted mono.Time) error
 	// BeginOutput says at once that an id will have output. The function that it returns keeps that, and may be slow.
 	BeginOutput func(id container.ID, pool string) (keep func([]byte) error)
-	Log         *slog.Logger
+	// WriteOut starts the writing of the dirty pages on a path's disk. It never waits, and any goroutine may call it.
+	WriteOut func(path string)
+	Log      *slog.Logger
 }
 
 const (

@@ -32,6 +32,8 @@ type Sandbox struct {
 	Dir             string // The kubelet's folder for the pod.
 	LogDir          string
 	ShowsOutput     bool `json:",omitempty"` // See [lentpod.LastOutputAnnotation].
+	// Volumes is the sources of the mounts that any of its containers so far could write to.
+	Volumes []string `json:",omitempty"`
 	// These two are empty if the pod shares the machine's.
 	Shm, IPC string // What is mounted at /dev/shm, and the IPC namespace.
 	IPCInode uint64 // Of that namespace, whose path has a PID in it.
@@ -101,6 +103,7 @@ func (g *Gate) Create(sandbox Sandbox, id, name, terminationLog string) error {
 	var earlier Sandbox
 	_ = rundir.ReadJSON(g.folder.Path(sandboxFile), &earlier, &earlier.Version)     // The first container finds none.
 	sandbox.Version, sandbox.Shm = rundir.Version, cmp.Or(sandbox.Shm, earlier.Shm) // This one may have a volume in its place.
+	sandbox.Volumes = slices.Compact(slices.Sorted(slices.Values(append(earlier.Volumes, sandbox.Volumes...))))
 	noteKubelet(g.folder, sandbox.Cgroup)
 	if err := replaceJSON(g.folder.Path(sandboxFile), sandbox); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -33,6 +34,8 @@ type instance struct {
 	tidied chan struct{}
 
 	awaitsPeers bool // See [lentpod.AwaitsPeersLabel]. An agent that adopts the pod does not know.
+
+	findingDisks atomic.Bool
 
 	following   sync.WaitGroup
 	byteSeconds float64            // Only follow touches it, until that has returned.

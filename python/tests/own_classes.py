@@ -7,6 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import MISSING, asdict, dataclass, fields
 from functools import partial
 from operator import methodcaller
+from typing import NamedTuple
 
 import sublet
 
@@ -37,6 +38,14 @@ class Item:
 
     def price(self) -> int:
         return self.count * rate
+
+
+class Point(NamedTuple):
+    x: int
+    y: int = 2
+
+    def turned(self) -> "Point":
+        return self._replace(x=self.y, y=self.x)
 
 
 def note(item: Item) -> list[int]:
@@ -90,6 +99,7 @@ if __name__ == "__main__":
         print("a default is the global", pool.submit(methodcaller("unset"), Item(1)).result())
         print("a dataclass has fields", pool.submit(asdict, Item(1)).result())
         print("and knows which it needs", pool.submit(required).result())
+        print("a named tuple goes and comes back", list(pool.map(Point.turned, map(Point, range(3)), chunksize=3)))
         made = pool.submit(Item, 3).result()
     with kind(1, initializer=switch, initargs=("a",)) as pool:
         print("a call changes what it has set", list(pool.map(switch, ["bb", "a", "bb", "a"], chunksize=4)))

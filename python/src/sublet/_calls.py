@@ -20,7 +20,7 @@ from typing import Any
 from . import _worker
 from ._errors import CallFailed, RemoteTraceback
 
-_SHORTEST, _USUAL, _LONGEST = 0.25, 2.0, 30.0
+_SHORTEST, _USUAL, _LONGEST = 0.25, 2.0, _worker.LONGEST
 """The seconds of work in a task. The shortest is much its start, the usual hardly, and a kill would lose too much of a longer one."""
 LEAST_WORKERS = 4
 SMALL = 256 << 10

@@ -5,7 +5,6 @@ So each travels in one pickle only. The arguments' pickle refers to the function
 
 import dataclasses
 import io
-import pickle
 import sys
 import weakref
 from enum import Enum
@@ -15,10 +14,12 @@ from typing import Any
 
 import cloudpickle
 
-from ._worker import OF_MODULE, ById, defined
+from ._worker import OF_MODULE, ById, Unpickler, defined
 
 _sent: weakref.WeakSet[type] = weakref.WeakSet()
 """The classes that have gone by value."""
+_MARKERS = {id(value): name for name, value in vars(dataclasses).items() if type(value).__module__ == "dataclasses"}
+"""Such as MISSING. They go by name, since a copy marks nothing: with one, a dataclass can have no fields."""
 
 
 class _Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
@@ -32,10 +33,8 @@ class _Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         return self._stream.getvalue()
 
     def reducer_override(self, value: Any) -> object:
-        if type(value).__module__ == "dataclasses" and type(value).__name__ == "_FIELD_BASE":
-            return getattr, (dataclasses, value.name)  # With a copy of it, as before cloudpickle 3, a dataclass has no fields.
-        if value is dataclasses.MISSING:
-            return getattr, (dataclasses, "MISSING")
+        if id(value) in _MARKERS:
+            return getattr, (dataclasses, _MARKERS[id(value)])
         reduced = super().reducer_override(value)
         if reduced is NotImplemented or getattr(value, "__module__", None) == "builtins":
             return reduced
@@ -88,7 +87,7 @@ def of_arguments(arguments: object) -> tuple[bytes, ById]:
     return pickler.dumps(arguments), pickler.met
 
 
-class _Results(pickle.Unpickler):
+class _Results(Unpickler):
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
         if module.startswith("cloudpickle.") and name == "_class_setstate":  # It would put the task's copies of methods in our class.

@@ -8,14 +8,14 @@ import time
 import traceback
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 FOLDER = "/tmp/.sublet"
 PROGRAM, SETUP, CALLS, RESULTS = (f"{FOLDER}/{name}" for name in ("worker.zip", "setup", "calls", "results"))
 _ENOUGH_RESULTS = 32 << 20
 """With so many bytes to give back, a task leaves its other calls to another."""
-_WHOLE_TASK = 60.0
-"""The seconds that a call counts for if no other can follow it, so that its like are sent one to a task."""
+LONGEST = 30.0
+"""The most seconds of work in a task. A call that no other can follow counts for twice that, so that its like are sent one to a task."""
 
 RAISED = 75
 """A task's exit code if anything raised. Its node may have caused that, as by a fault of its network, and then has it run again."""
@@ -34,7 +34,19 @@ def defined(key: int) -> object:
     raise NotImplementedError(key)
 
 
-class _Unpickler(pickle.Unpickler):
+class Unpickler(pickle.Unpickler):
+    """Can make a NamedTuple of cloudpickle 2.2.0, which gives that __slots__ and no __module__."""
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        if module.startswith("cloudpickle.") and name == "_make_skeleton_class":
+            return lambda kind, called, bases, names, *rest: found(
+                kind, called, bases, {"__module__": "__main__"} if NamedTuple in bases else names, *rest
+            )
+        return found
+
+
+class _Unpickler(Unpickler):
     def __init__(self, pickled: bytes, modules: dict[str, dict[str, Any]], earlier: ById) -> None:
         super().__init__(io.BytesIO(pickled))
         self._modules, self._earlier = modules, earlier
@@ -145,7 +157,7 @@ def main() -> int:
             if os.getpid() != worker:
                 return 0
             spoilt = initialized.is_spoilt()
-            pickle.dump((value, text, time.monotonic() - began + spoilt * _WHOLE_TASK), results)
+            pickle.dump((value, text, time.monotonic() - began + spoilt * 2 * LONGEST), results)
             until = until or began + seconds
             if spoilt or time.monotonic() > until or results.tell() > _ENOUGH_RESULTS:
                 break

@@ -18,3 +18,26 @@ appeared made `pool.map(self.gradient, ...)` use the weights of the first round.
 caller's later changes. A fork for each call would isolate everything, but loses the initializer's threads.
 
 **Tests.** `test_a_scripts_globals_and_classes_behave_as_in_a_pool_of_processes`, `test_what_a_call_adds_to_a_class_is_gone_for_the_next`.
+
+## A shared object changed, and its note was reset
+
+**Found by** a reading of that fix, and shown beside `ProcessPoolExecutor`.
+
+**How it showed.** A call refilled the initializer's list in place, and noted that in a global which the initializer does not use. The next call found the new list beside the old note, and gave a wrong answer.
+
+**Cause.** Only an assignment to a shared global ended the task. The other half of such a pair is as harmful: any change that the next call's copy undoes.
+
+**Fix.** If anything that is shared could change in place, the worker lists what a call's own globals and classes hold, before and after it. A difference ends the task. The walk runs none of the script's code, and stops at a library's objects,
+whose private caches would end tasks for nothing.
+
+| Not taken | Why |
+| --- | --- |
+| End the task only if the shared object has changed too | That is often a large model, or can't be pickled |
+| Keep all globals from call to call | The next call may bring newer ones from the caller, and a function's default must be the same object as the global that it names |
+
+**Cost.** Beside such an initializer, a call that fills a cache or counts in a global of its own takes a task, with a run of the initializer. A call with its own table of 100,000 entries takes 48 ms, against 18.
+
+**Still open,** as `executor-resets-half-a-state`: a note inside a library's object, or a value in an imported module. To see the first takes pickling every global twice a call. For the second, every program that changes a global would pay
+a task for each call. I built neither.
+
+**Tests.** Three cases of `test_a_scripts_globals_and_classes_behave_as_in_a_pool_of_processes`, and `test_calls_that_change_only_what_the_initializer_shares_stay_in_one_task`. `half_reset.py` shows what is open.

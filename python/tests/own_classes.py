@@ -17,6 +17,8 @@ rate = 1
 model = ""
 locks: list[object] = []
 UNSET = object()
+shelf = "first"
+opened = {"shelf": ["first"]}
 
 
 class Settings:
@@ -83,6 +85,25 @@ def load_lazily(_: int) -> int:
     return rate * len(os.environ["FORGOTTEN"])
 
 
+def move_by_name(to: str) -> int:
+    global shelf
+    if shelf != to:
+        notes[:], shelf = [len(to)], to
+    return notes[0]
+
+
+def move_in_place(to: str) -> int:
+    if opened["shelf"][0] != to:
+        notes[:], opened["shelf"][0] = [len(to)], to
+    return notes[0]
+
+
+def move_by_class(to: str) -> int:
+    if Settings.scale != len(to):
+        notes[:], Settings.scale = [len(to)], len(to)
+    return notes[0]
+
+
 def required() -> list[str]:
     return [field.name for field in fields(Item) if field.default is MISSING]
 
@@ -112,5 +133,8 @@ if __name__ == "__main__":
         print("its object is the global", pool.submit(noted).result())
     with kind(1, initializer=list.append, initargs=(notes, 2)) as pool:
         print("and so is its argument", pool.submit(noted).result())
+    for move, first in ((move_by_name, "first"), (move_in_place, "first"), (move_by_class, "1")):
+        with kind(1, initializer=notes.append, initargs=(len(first),)) as pool:
+            print("a call changes that with another global", list(pool.map(move, ["second", first], chunksize=2)))
     rate = 10
     print("the class is still ours", made.price(), Item(2).price())

@@ -101,6 +101,23 @@ class Executor(unittest.TestCase):
         with executor() as pool:
             self.assertEqual(list(pool.map(Model().fit, range(5), chunksize=5)), list(range(5)))
 
+    def test_calls_that_change_only_what_the_initializer_shares_stay_in_one_task(self) -> None:
+        program = """
+import enum, sublet, warnings
+class Mode(enum.Flag):
+    READ, WRITE = 1, 2
+class Shop:
+    def __init__(self): self.prices = {"tea": [3]}
+shop, sold = Shop(), []
+def sell(_):
+    warnings.warn("this adds a global")
+    sold.append(shop.prices["tea"])
+    return len(sold), Shop(), Mode.READ | Mode.WRITE
+with sublet.Executor(cpu=0.1, memory="128Mi", initializer=sold.clear) as pool:
+    print([count for count, *_ in pool.map(sell, range(3), chunksize=3)])
+"""
+        self.assertEqual(subprocess.check_output([sys.executable, "-c", program], timeout=120), b"[1, 2, 3]\n")
+
     def test_a_child_that_a_call_forks_gives_no_results(self) -> None:
         def work(n: int) -> int:
             if os.fork() == 0:

@@ -7,14 +7,13 @@ import dataclasses
 import io
 import sys
 import weakref
-from enum import Enum
 from functools import partial
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from types import FunctionType
 from typing import Any
 
 import cloudpickle
 
-from ._worker import OF_MODULE, ById, Unpickler, defined
+from ._worker import FIXED, OF_MODULE, ById, Unpickler, defined
 
 _sent: weakref.WeakSet[type] = weakref.WeakSet()
 """The classes that have gone by value."""
@@ -65,7 +64,7 @@ class _AfterInitializer(_Pickler):
         return id(value) if id(value) in self._initial else None
 
 
-_UNCHANGING = (type(None), int, float, str, bytes, tuple, frozenset, Enum, type, FunctionType, BuiltinFunctionType, ModuleType)
+_UNCHANGING = (*FIXED, tuple, frozenset, type)
 
 
 def of_initializer(call: partial[object]) -> tuple[bytes, ById]:

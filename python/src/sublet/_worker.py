@@ -1,13 +1,18 @@
 """What an Executor's task runs: some calls, in order. Its node needs only Python, since this travels in a zip file with cloudpickle."""
 
+import gc
 import io
+import operator
 import os
 import pickle
 import sys
 import time
 import traceback
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from enum import Enum
 from functools import partial
+from types import BuiltinFunctionType, FunctionType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 
 FOLDER = "/tmp/.sublet"
@@ -27,6 +32,9 @@ ById = dict[int, object]
 """Objects, by their id in the caller."""
 OF_MODULE = "__sublet_module__"
 """A name in the globals of a function that goes by value, if they are a module's. It says which."""
+FIXED = (str, int, float, bytes, type(None), Enum, FunctionType, BuiltinFunctionType, ModuleType)
+"""The kinds of value that hold none of a script's state."""
+_CONTAINERS = (list, tuple, set, deque, SimpleNamespace)
 
 
 def defined(key: int) -> object:
@@ -73,6 +81,11 @@ def _set_state(set_state: Callable[[type, object], object], classes: list[type],
     return set_state(made, state)
 
 
+def _variables(names: Mapping[str, object]) -> list[object]:
+    """Leaves out what Python notes for itself, such as __warningregistry__ and an Enum's _member_map_."""
+    return [value for name, value in list(names.items()) if not (name.startswith("_") and name.endswith("_"))]
+
+
 class _Initialized:
     """What a task's calls share: the globals, functions and classes of its initializer, as that left them."""
 
@@ -87,6 +100,34 @@ class _Initialized:
             call()
         self._left = [(names, dict(names)) for names in self._modules.values()]
         self._classes: list[tuple[type, set[str]]] = []
+        shared = (*self._objects.values(), *self._globals())
+        self._changeable = {id(value): value for value in self._of_state(shared)}
+        self._given: list[object] = []
+
+    def _globals(self) -> list[object]:
+        return [value for names in self._modules.values() for value in _variables(names)]
+
+    def _is_scripts(self, kind: type) -> bool:
+        return getattr(kind, "__module__", None) in self._modules
+
+    def _of_state(self, values: Iterable[Any]) -> Iterator[Any]:
+        return (v for v in values if not issubclass(type(v), FIXED) and (not issubclass(type(v), type) or self._is_scripts(v)))
+
+    def _copies(self) -> list[object]:
+        """Lists a call's globals and what they hold, short of the inside of what is shared, or is a library's."""
+        found = self._globals() if self._changeable else []
+        seen = set(self._changeable)
+        for value in self._of_state(found):  # The list grows meanwhile.
+            if id(value) in seen:
+                continue
+            seen.add(id(value))
+            if issubclass(kind := type(value), type):
+                found += _variables(vars(value))
+            elif issubclass(kind, dict):
+                found += (*dict.keys(value), *dict.values(value))
+            elif issubclass(kind, _CONTAINERS) or self._is_scripts(kind):
+                found += gc.get_referents(value)
+        return found
 
     def load(self, function: bytes) -> tuple[Any, ById]:
         """Makes all else anew, since a call may change it."""
@@ -98,11 +139,14 @@ class _Initialized:
         for names, left in self._left:
             names.update(left)
         self._classes = [(made, set(vars(made))) for made in unpickler.classes]
+        self._given = self._copies()
         return call, definitions
 
     def is_spoilt(self) -> bool:
-        """A call's assignment to one of those globals may go with changes to any other. Neither keeping nor undoing it alone is right."""
-        return any(names.get(name) is not value for names, left in self._left for name, value in left.items())
+        """A change that the next load would undo may go with one to a shared object, which it would keep."""
+        given, self._given, now = self._given, [], self._copies()
+        changed = len(now) != len(given) or not all(map(operator.is_, now, given))
+        return changed or any(names.get(name) is not value for names, left in self._left for name, value in left.items())
 
 
 def _failure(error: BaseException) -> tuple[bytes, str]:

@@ -107,9 +107,14 @@ func blockedIn(pid int) (call, first int) {
 
 // AwaitsPipe reports whether a process's first thread is known to be waiting in a read of a pipe.
 func AwaitsPipe(pid int) bool {
+	_, awaits := awaitedPipe(pid)
+	return awaits
+}
+
+func awaitedPipe(pid int) (pipe Inode, awaits bool) {
 	call, fd := blockedIn(pid)
 	s, err := Statx(fmt.Sprintf("/proc/%d/fd/%d", pid, fd), 0)
-	return (call == unix.SYS_READ || call == unix.SYS_READV || call == unix.SYS_SPLICE) && err == nil && s.Mode&unix.S_IFMT == unix.S_IFIFO
+	return InodeInStatx(s), (call == unix.SYS_READ || call == unix.SYS_READV || call == unix.SYS_SPLICE) && err == nil && s.Mode&unix.S_IFMT == unix.S_IFIFO
 }
 
 // AwaitsChild reports whether a process's first thread is known to be waiting as a shell does for a child.

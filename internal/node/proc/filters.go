@@ -30,11 +30,11 @@ func (f Family) OnlyAwaited(member, eldest int) bool {
 func (f Family) Lineage(member int) []int {
 	line := []int{member}
 	for range f.PIDs {
-		s, err := readStat(line[len(line)-1])
-		if err != nil || !slices.Contains(f.PIDs, s.parent) {
+		parent, err := ParentOf(line[len(line)-1])
+		if err != nil || !slices.Contains(f.PIDs, parent) {
 			break
 		}
-		line = append(line, s.parent)
+		line = append(line, parent)
 	}
 	return line
 }
@@ -53,9 +53,8 @@ func MayHoldBesidesStderr(pid int, file Inode, pace func()) bool {
 // IsFilter reports whether a process is known to be waiting for a pipe that ends once others are gone. A pool's worker often holds
 // both ends of its own. It calls pace before each file that it looks at.
 func IsFilter(pid int, pace func()) bool {
-	_, fd := blockedIn(pid)
-	pipe, err := InodeOf(fmt.Sprintf("/proc/%d/fd/%d", pid, fd))
-	if err != nil || !AwaitsPipe(pid) {
+	pipe, awaits := awaitedPipe(pid)
+	if !awaits {
 		return false
 	}
 	for file, err := range WritableFiles(pid, pace) {

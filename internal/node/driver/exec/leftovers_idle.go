@@ -76,8 +76,10 @@ func (l *leftoverLooker) idle() (pids []int) {
 			continue
 		case f.CPU-l.halfway.families[eldest].CPU > idleCPU:
 			return nil
+		case l.isServer(eldest, f):
+			pids = append(pids, l.withoutFilters(f)...)
 		case l.onlyStandsBy(eldest, f):
-			pids = append(pids, l.withoutFilters(eldest, f)...)
+			pids = append(pids, f.PIDs...)
 		case slices.ContainsFunc(f.Childless, func(pid int) bool { return !proc.AwaitsPipe(pid) }):
 			return nil
 		}
@@ -90,10 +92,7 @@ func (l *leftoverLooker) idle() (pids []int) {
 }
 
 // withoutFilters leaves out those of a server's own family, as in `(server | sort) &`, since they may hold output.
-func (l *leftoverLooker) withoutFilters(eldest int, f proc.Family) (pids []int) {
-	if !l.isServer(eldest, f) {
-		return f.PIDs
-	}
+func (l *leftoverLooker) withoutFilters(f proc.Family) (pids []int) {
 	for _, pid := range f.PIDs {
 		if !proc.AwaitsChild(pid) && !proc.IsFilter(pid, l.pay) || proc.Listens(pid, l.pay) != proc.Deaf {
 			pids = append(pids, f.Lineage(pid)...)
@@ -126,10 +125,10 @@ func (l *leftoverLooker) mayWriteResult(pid int) bool {
 	return open != "" || err != nil
 }
 
-// onlyStandsBy reports whether a family that is quiet has no work of its own to finish: it is a server, an idle daemon, or a lone `sleep` or `tail -f`.
+// onlyStandsBy reports whether a family that is quiet has no work of its own to finish: it is an idle daemon, or a lone `sleep` or `tail -f`.
 func (l *leftoverLooker) onlyStandsBy(eldest int, f proc.Family) bool {
 	status, _ := proc.ReadStatus(eldest)
-	return len(f.PIDs) == 1 && (status.Name == "sleep" || status.Name == "tail" && !proc.AwaitsPipe(eldest)) || l.isServer(eldest, f) || l.areIdleDaemons(f.PIDs)
+	return len(f.PIDs) == 1 && (status.Name == "sleep" || status.Name == "tail" && !proc.AwaitsPipe(eldest)) || l.areIdleDaemons(f.PIDs)
 }
 
 // isServer takes a child with only a Unix socket for its parent's helper, unless that does nothing but wait for it.

@@ -29,4 +29,13 @@ A test stops a save at each system call. A folder that is new, or that `job fetc
 | Build the merged folder aside, and swap the two with `RENAME_EXCHANGE` | A shell that was in the folder stayed in the old one, and read the old files. `run` saves into the present folder, so that would be a wrong answer after a success. Files that other runs add meanwhile would go too |
 | Turn each name into a link through one more, switch that one, and then move each file over its link | `cat` sees one result at every step. After a kill in the last stage, `find -type f` and `tar` still get only some files |
 
+Nor can the renames be put out of a kill's reach. A small program renamed 2,000 files, and was killed after the first:
+
+| Try | What happened |
+| --- | --- |
+| Hand them all to the kernel in one call, as a chain in `io_uring` | The kill cancelled the chain. One file had moved |
+| Leave them to a child in a session of its own | All moved in the end, but under 200 had when the command's death was seen, which is when a script reads on. A kill of the cgroup would take the child too |
+
+A record of the moves, for the next save to finish, would not help whoever reads before that, and saving again already gives the whole result. So no fix is left to try.
+
 **Tests.** `TestAKillLeavesNoPartOfAFolderThatIsNewOrFetched`, and `TestAKillLeavesNoPartOfAnOutputAmongOtherFiles`, which is expected to fail.

@@ -42,7 +42,7 @@ The independent test of data found the first and the last of these, and a readin
 
 That failed finished work beside `server | tee log >&2 &`, as the independent test of these fixes showed. A fed filter now counts only if some filter can write to standard output or a named output,
 or there is a daemon that serves nobody. Asking the fed filter alone would miss `sort | cat` and `(sort >rows; cat rows)`. The stories are `teed`, `prefixed`, `chained`, `staged` and `gathered`.
-The first try failed where the two streams are one pipe, which every filter then holds as its standard error (`mixed`). There `tee log >&2` does print to standard output, and still fails its task.
+The first try failed where the two streams are one pipe, which every filter then holds as its standard error (`mixed`). There `tee log >&2` does print to standard output, and [still fails its task](a-servers-log-fails-its-task.md).
 
 A server with only a Unix socket still fails its task if `node` spawned it. That parent waits in `epoll`, as a worker with a helper may.
 

@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
@@ -111,6 +112,7 @@ s.listen()
 `
 	python := func(program string) string { return "echo data >out; /usr/bin/python3 -c '" + program + "' &" }
 	const logs = "/usr/bin/python3 -c '" + listens + "while True: print(1, flush=True); time.sleep(7)' | "
+	const serves = "{ echo 1; exec /usr/bin/python3 -c '" + listens + "s.accept()'; } | "
 	stories := map[container.ID]struct {
 		script, output, listed string
 		cause                  container.Cause // Zero for an exit that stands.
@@ -132,7 +134,8 @@ s.listen()
 		"feeding":    {"setsid sh -c 'while sleep 1; do echo row; done' 2>/dev/null | sort >out &", "out", "sort", stillOpen},
 		"appending":  {": >out; " + daemon("while sleep 0.2; do echo row >>out; done"), "out", "sh", stillOpen},
 		"sorted":     {"(/usr/bin/python3 -c '" + listens + "while True: print(1, flush=True); time.sleep(1)' | sort; :) &", "", "python3", stillOpen},
-		"enclosed":   {"({ echo 1; exec /usr/bin/python3 -c '" + listens + "s.accept()'; } | (sort >rows; cat rows); :) &", "", "python3", 0},
+		"enclosed":   {"(" + serves + "(sort >rows; cat rows); :) &", "", "python3", 0},
+		"restarted":  {"while rm -f socket; do " + serves + "cat; done &", "", "python3", 0},
 		"beneath":    {python(listens + "import os\nf = os.popen(\"sort\", \"w\")\nprint(1, file=f, flush=True)\ns.accept()"), "", "python3", 0},
 		"pooled":     {python("import os\nr, w = os.pipe()\nif not os.fork(): os.read(r, 1)\nif os.fork(): os.wait()\n" + listens + "s.accept()"), "", "python3", 0},
 		"teed":       {logs + "tee log >&2 &", "", "python3", 0},
@@ -157,14 +160,19 @@ s.listen()
 		"shared":     {python(listens + fmt.Sprintf(mapped, unix.MAP_SHARED)), "out", "python3", stillOpen},
 		"leaderless": {python(leaderless), "out", "python3", stillOpen},
 	}
+	_, noPython := os.Stat("/usr/bin/python3")
 	for id, story := range stories {
-		if _, err := os.Stat("/usr/bin/python3"); err != nil && story.listed == "python3" {
+		if noPython != nil && story.listed == "python3" {
 			delete(stories, id)
 			continue
 		}
 		s := shell(story.script)
 		s.SplitStderr, s.PackOutputs, s.Outputs, s.Deadline = id != "mixed", true, strings.Fields(story.output), time.Hour
 		r.start(id, s)
+	}
+	if noPython == nil { // These differ in one thing each from "enclosed" and "teed".
+		r.start("awaited", shell("("+serves+"sort >rows; cat rows) &"))
+		r.start("mixed-tee", shell(logs+"tee log >&2 &"))
 	}
 	failed := shell("sleep 1000 >out & exit 42")
 	failed.Outputs = []string{"out"}
@@ -197,6 +205,18 @@ s.listen()
 			t.Errorf("%s: the filter behind an idle leftover gave %q", id, got)
 		}
 	}
+	if noPython != nil {
+		return
+	}
+	var cut, refused error
+	if _, got := r.output("awaited"); r.end("awaited").Reason == container.Exited && !strings.HasSuffix(got, "1\n") {
+		cut = fmt.Errorf("it exited with %d, and printed %q", r.end("awaited").ExitCode, got)
+	}
+	knownbug.Shows(t, "shell-dies-with-its-server", `exited with 0, and printed ""`, cut)
+	if end := r.end("mixed-tee"); end.Reason != container.Exited {
+		refused = fmt.Errorf("it ended as %v, for %v", end.Reason, end.Cause)
+	}
+	knownbug.Shows(t, "server-log-fails-its-task", "ended as bad_output, for output_still_open", refused)
 }
 
 func TestADaemonThatIsKilledIsListedInTheEnd(t *testing.T) {

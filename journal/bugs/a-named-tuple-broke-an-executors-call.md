@@ -1,6 +1,6 @@
 # A script's named tuple broke an executor's call
 
-**Found by** the independent test of the Python client, as a lead.
+**Found by** a comparison with `ProcessPoolExecutor`, after a report of the error.
 
 **How it showed.** A call that used a script's `typing.NamedTuple` raised `KeyError: '__module__'`. In an initializer, that broke the executor.
 

@@ -1,6 +1,6 @@
 # A leftover server's log fails its task where the two streams are one
 
-**Found by** the independent test of [the rule for leftovers](a-killed-leftover-cut-a-success.md). This is the known issue `server-log-fails-its-task`.
+**Found** while testing [the rule for leftovers](a-killed-leftover-cut-a-success.md). This is the known issue `server-log-fails-its-task`.
 
 **How it shows.** `server | tee log >&2 &` ends as `bad_output` if the server keeps logging, and the spec has no `split_stderr`. That is so under `sublet run` when its own two streams are one file, such as a terminal.
 

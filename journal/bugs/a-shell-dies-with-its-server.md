@@ -1,6 +1,6 @@
 # A shell dies with its leftover server
 
-**Found by** the independent test of [the fix for a server's filter](a-servers-filter-was-killed-with-it.md). This is the known issue `shell-dies-with-its-server`.
+**Found** while testing [the fix for a server's filter](a-servers-filter-was-killed-with-it.md). This is the known issue `shell-dies-with-its-server`.
 
 **How it shows.** `(server | sort >rows; cat rows) &` prints nothing, and exit 0 stands.
 

@@ -25,6 +25,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/durable"
 	"sublet.example/sublet/internal/raftlog/segments"
+	"sublet.example/sublet/mono"
 )
 
 const (
@@ -83,8 +84,9 @@ type disk struct {
 	dropping           sync.Mutex // Held while entries are dropped.
 	syncing            sync.Mutex // Held to change synced. It is taken after dropping.
 	didAppend, didSync Signal
-	closing            sync.Mutex  // Held while a snapshot is finished.
-	electing           atomic.Bool // The library is saving a term or a vote.
+	closing            sync.Mutex   // Held while a snapshot is finished.
+	electing           atomic.Bool  // The library is saving a term or a vote.
+	electedAt          atomic.Int64 // When it last did so, as a mono.Time.
 
 	mu        sync.Mutex
 	label     label
@@ -414,14 +416,21 @@ func (v votes) Set(key, value []byte) error {
 	if string(key) == keyVote && !v.mayVoteFor(string(value)) {
 		return errBehind
 	}
-	v.electing.Store(true)
-	defer v.electing.Store(false)
+	defer v.elect()()
 	return v.save("save a vote", key, value, func() {})
 }
 
-func (v votes) SetUint64(key []byte, value uint64) error {
+// elect notes that a term or a vote is being saved.
+func (v votes) elect() (done func()) {
 	v.electing.Store(true)
-	defer v.electing.Store(false)
+	return func() {
+		v.electedAt.Store(int64(mono.Now()))
+		v.electing.Store(false)
+	}
+}
+
+func (v votes) SetUint64(key []byte, value uint64) error {
+	defer v.elect()()
 	if string(key) != keyTerm {
 		return v.save("save a vote", key, binary.BigEndian.AppendUint64(nil, value), func() {})
 	}

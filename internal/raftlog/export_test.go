@@ -70,6 +70,16 @@ func (l *Log) AppendAsLeaderOf(term uint64, to Peer) (bool, error) {
 	return response.Success, err
 }
 
+// WouldVote asks a peer whether it would vote in a term for this member, if that had the better log.
+func (l *Log) WouldVote(peer Peer, term uint64) bool {
+	own, response := l.Standing(), new(raft.RequestPreVoteResponse)
+	err := l.engine.Load().transport.ballots.RequestPreVote(raft.ServerID(peer.Name), raft.ServerAddress(peer.String()), &raft.RequestPreVoteRequest{
+		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(own.Name), Addr: []byte(own.Name)},
+		Term:      term, LastLogIndex: own.Last.Index + 1, LastLogTerm: term,
+	}, response)
+	return err == nil && response.Granted
+}
+
 // HearsRival reports whether a pre-vote for the next term, from a better log, would now reach the library.
 func (l *Log) HearsRival() bool {
 	own := l.Standing()

@@ -19,6 +19,8 @@ const (
 	rpcTimeout = 2 * time.Second
 	// voteTimeout is long, because a vote takes three writes and nothing waits for a late one.
 	voteTimeout = 20 * time.Second
+	// longestElection is the most that the library waits for votes before it stands again.
+	longestElection = 2 * electionTimeout
 	// installRate is the least speed, in bytes a second, at which a snapshot may arrive before it is sent again, on a slower lane.
 	// An append carries what that speed moves in a second.
 	installRate = 2 << 20
@@ -75,7 +77,7 @@ func (t *transport) run() {
 				go t.skipSnapshot(rpc, snapshot)
 			case t.refuseIfFenced(rpc):
 			case t.allowed(rpc.Command):
-				t.deliver(rpc)
+				t.deliver(t.withholdSpentVote(rpc))
 			default:
 				rpc.Respond(nil, errBehind)
 			}
@@ -116,6 +118,29 @@ func (t *transport) allowed(command any) bool {
 		}
 	}
 	return true
+}
+
+// withholdSpentVote has the library's yes to a pre-vote turned into a no, while an election in that term may still be on. The
+// request may have waited behind another for all the time that the vote was being saved. Later the yes must stand: a member with
+// the better log may have missed that election, and can learn of its term only by standing.
+func (t *transport) withholdSpentVote(rpc raft.RPC) raft.RPC {
+	request, ok := rpc.Command.(*raft.RequestPreVoteRequest)
+	if !ok {
+		return rpc
+	}
+	inner := make(chan raft.RPCResponse, 1)
+	go func() {
+		select {
+		case answer := <-inner:
+			recent := mono.Now().Sub(mono.Time(t.log.disk.electedAt.Load())) < longestElection
+			if response, ok := answer.Response.(*raft.RequestPreVoteResponse); ok && recent && request.Term <= t.log.disk.standing().Term {
+				response.Granted = false
+			}
+			rpc.Respond(answer.Response, answer.Error)
+		case <-t.log.ctx.Done():
+		}
+	}()
+	return raft.RPC{Command: request, RespChan: inner}
 }
 
 // seatCandidate lets a candidate with a better log have a vote, though this member's log is from before that one joined. The

@@ -18,4 +18,4 @@
 
 **Not built.** Refusing every pre-vote for a term whose vote is spent. If the request for that vote were lost, the member with the better log would never learn of the term, and neither could win.
 
-**Fix.** The test asks the transport's rule directly, before the stall and during it. It still fails without the refusal.
+**Fix.** At first the test only asked the transport's rule directly, which hid the fault. [That is now fixed](slow-disks-split-the-vote.md#a-pre-vote-that-had-waited), and the test asks over the wire again as well.

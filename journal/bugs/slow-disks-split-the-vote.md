@@ -13,3 +13,15 @@ I first meant to refuse every pre-vote for a term that the member has reached, a
 with the better log and the lower term would never stand again.
 
 **Tests.** `TestAMemberThatIsSavingItsVoteInvitesNoRival`.
+
+## A pre-vote that had waited
+
+**Found by** that test, which [failed now and then](a-cut-only-delayed-a-tests-appends.md).
+
+**Cause.** The refusal was made as a pre-vote was handed to the library. One that waited behind another message, or came between two of the three writes, got its yes.
+
+**Fix.** The library's answer is judged too. A yes for a term that the member has reached becomes a no for 2 s after it saved a term or a vote, which is the longest that an election lasts. After that the yes stands, so the member with the better log still gets to stand.
+
+**Cost.** A member that missed an election which nobody won may wait 2 s longer to stand.
+
+**Tests.** `TestAPreVoteThatWaitedWhileAVoteWasSavedInvitesNoRival` fails without the fix, and `TestAMemberThatMissedAnElectionMayStandOnceThatIsOver` without the bound.

@@ -60,6 +60,8 @@ func TestRoomIsKeptForAHigherPodWhileItsSpecIsBuiltAgain(t *testing.T) {
 	w := bookedWorld{newWorld(t, 0)}
 	w.core.allSeen(w.cursor(0))
 	w.core.ready(w.now, w)
+	var due bool // The core has asked for the spec that can't be built.
+	w.core.touch = func(id uid) { due = due || id == "stuck" }
 	urgent := *testSpec
 	urgent.Priority = 1
 	prepare := func(spec *container.Spec, ids ...uid) {
@@ -72,7 +74,11 @@ func TestRoomIsKeptForAHigherPodWhileItsSpecIsBuiltAgain(t *testing.T) {
 	news := func(after time.Duration) {
 		w.now = w.now.Add(after)
 		w.core.changed(w.now, &w.node)
-		w.core.ready(w.now, w)
+		for w.core.ready(w.now, w); due; w.core.ready(w.now, w) { // As the worker does, and only when it is asked.
+			if due = false; w.core.pods["stuck"].stage == unprepared {
+				w.core.tried("stuck")
+			}
+		}
 	}
 	expect := func(want ...uid) {
 		t.Helper()
@@ -93,10 +99,6 @@ func TestRoomIsKeptForAHigherPodWhileItsSpecIsBuiltAgain(t *testing.T) {
 	prepare(&urgent, "high2", "high1")
 	expect("high2", "high1")
 	news(specLife) // One whose spec can't be built holds no room for long.
-	for range mostTriesAhead {
-		w.core.tried("stuck")
-	}
-	news(0)
 	prepare(testSpec, "low")
 	expect("high2", "high1", "low")
 }

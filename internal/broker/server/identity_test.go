@@ -1,11 +1,13 @@
 package server
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -55,6 +57,26 @@ func (c *cluster) putBack() func() {
 	return func() { restart(func() error { c.dir = saved; return nil }) }
 }
 
+// grantWithin returns the only node's grant, once that has room. Time counts only while the ledger commits promptly, so a stall of
+// the machine or of its disk does not.
+func (s *scheduler) grantWithin(most time.Duration) *pb.Grant {
+	s.c.t.Helper()
+	const step = 250 * time.Millisecond
+	ctx := s.c.t.Context()
+	for i := range most / step {
+		due := time.After(step)
+		s.c.eventually("the ledger commits", func() bool {
+			return errOf(s.Stop(ctx, &pb.StopRequest{Session: s.session, Ids: []string{fmt.Sprint("unknown-", int(i))}})) == nil
+		})
+		if reply, _ := s.ListGrants(ctx, &pb.ListGrantsRequest{Pool: "default", Room: small().GetRequest()}); len(reply.GetGrants()) == 1 {
+			return reply.GetGrants()[0]
+		}
+		<-due
+	}
+	s.c.t.Fatal("nothing was lent within", most)
+	return nil
+}
+
 func TestALedgerPutBackFromASnapshotIsNoticed(t *testing.T) {
 	for name, restartBroker := range map[string]bool{"by a broker": false, "by an agent or the scheduler": true} {
 		t.Run(name, func(t *testing.T) {
@@ -80,15 +102,11 @@ func TestALedgerPutBackFromASnapshotIsNoticed(t *testing.T) {
 			})
 			s = c.schedule(b)
 			viewer := c.as(b, pki.Viewer)
-			heldIs := func(want bool) func() bool {
-				return func() bool {
-					status, err := viewer.GetStatus(ctx, &pb.GetStatusRequest{})
-					return err == nil && strings.Contains(strings.Join(status.GetLedgerProblems(), ""), "no work starts") == want
-				}
-			}
-			c.eventually("the status says why nothing is lent", heldIs(true))
-			c.eventually("the forgotten leases are over", heldIs(false))
-			after := s.grants(1)[0]
+			c.eventually("the status says why nothing is lent", func() bool {
+				status, _ := viewer.GetStatus(ctx, &pb.GetStatusRequest{})
+				return strings.Contains(strings.Join(status.GetLedgerProblems(), ""), "no work starts")
+			})
+			after := s.grantWithin(40 * time.Second) // The hold takes 36 of them.
 			cluster := func(g *pb.Grant) string { return strings.Split(g.GetVersion(), ".")[0] }
 			equal(t, "the same cluster id", cluster(after) == cluster(before), false)
 			fresh := on(after, "fresh")

@@ -19,3 +19,6 @@ The second was [a fault of the keeper's](keeper-kills-for-one-step-of-growth.md)
 
 The first judged a rate of 12 MiB/s over a second, in which the pause's own rule allows 16 MiB and two bursts. It now watches for at least 5 s, with the same rate and the same slack.
 That allows under 14 MiB for each second, where it allowed 20 or more.
+
+That alone would have let one jump of 68 MiB pass. So it also reads every step: none may add over 20 MiB, and only one of its seconds may. That one is for the change of quota, after which the kernel gives up to two more bursts.
+No write can avoid those. `TestAPausedContainerGrowsNoFurther` shows the leak itself.

@@ -146,18 +146,53 @@ func pausing(t *testing.T, steps ...string) *rig {
 	return r
 }
 
+// leakReading is a paused container's memory.
+type leakReading struct {
+	memory grant.Bytes
+	at     time.Time
+}
+
+// outgrew allows 20 MiB for any time up to a second.
+func (l leakReading) outgrew(earlier leakReading) bool {
+	const leak = 12 * grant.MiB // A second: 4 ms of CPU, at 3 GiB/s.
+	return l.memory > earlier.memory+8*grant.MiB+grant.Bytes(max(1, l.at.Sub(earlier.at).Seconds())*float64(leak))
+}
+
 func TestAContainerWaitsAtHighUntilItRises(t *testing.T) {
 	r := pausing(t)
 	time.Sleep(time.Second) // For the pause to take hold, also on a busy machine.
-	at, began := r.get("a").Memory, time.Now()
-	if collapse.Supported() {
-		r.bound(host.ContainerLimits{ID: "a", High: 100 * grant.MiB, Collapse: true})
-		r.await("a", "turns huge meanwhile", func(c host.Container) bool { return c.Collapsed && c.Huge > 64*grant.MiB })
+	huge := func(c host.Container) bool { return !collapse.Supported() || c.Collapsed && c.Huge > 64*grant.MiB }
+	var steps []leakReading
+	r.with(func() { // No step goes unseen.
+		r.limits.Containers = []host.ContainerLimits{{ID: "a", High: 100 * grant.MiB, Collapse: collapse.Supported()}}
+		var hugeAt time.Time
+		for began := time.Now(); hugeAt.IsZero() || time.Since(hugeAt) < time.Second/2 || time.Since(began) < 5*time.Second; time.Sleep(host.Step / 10) {
+			r.stepLocked()
+			c := r.h.Containers()[0]
+			if steps = append(steps, leakReading{c.Memory, time.Now()}); hugeAt.IsZero() && huge(c) {
+				hugeAt = time.Now()
+			}
+			if !c.Paused || hugeAt.IsZero() && time.Since(began) > linuxtest.Patience {
+				t.Fatalf("it should stay paused, and turn huge meanwhile, but is %+v", c)
+			}
+		}
+	})
+	first, last := steps[0], steps[len(steps)-1]
+	if last.outgrew(first) || first.memory > 600*grant.MiB {
+		t.Errorf("it was paused at %v, and has %v after %v", first.memory, last.memory, last.at.Sub(first.at))
 	}
-	time.Sleep(max(time.Second/2, 5*time.Second-time.Since(began))) // It leaks in bursts, of which a second may have several.
-	const leak = 12 * grant.MiB                                     // A second: 4 ms of CPU, at 3 GiB/s.
-	if c := r.get("a"); !c.Paused || c.Memory > at+8*grant.MiB+grant.Bytes(time.Since(began).Seconds()*float64(leak)) || at > 600*grant.MiB {
-		t.Errorf("it was paused at %v, and is now %+v", at, c)
+	second, excused := first, false
+	for i, s := range steps[1:] {
+		if s.outgrew(steps[i]) {
+			t.Errorf("it jumped from %v to %v", steps[i].memory, s.memory)
+		}
+		if s.at.Sub(second.at) < time.Second {
+			continue
+		}
+		if s.outgrew(second) && excused {
+			t.Errorf("in yet another second it grew from %v to %v", second.memory, s.memory)
+		}
+		second, excused = s, excused || s.outgrew(second) // Its quota is changed once, and the kernel then forgives what it had overdrawn.
 	}
 	r.with(func() { r.limits.CPU = grant.Core })
 	r.bound(host.ContainerLimits{ID: "a"})

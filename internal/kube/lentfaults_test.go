@@ -192,11 +192,24 @@ func TestLentPodsOutliveFaultsOfTheAdaptersTheSchedulerAndTheLedger(t *testing.T
 	}
 }
 
+// The scheduler runs on, though its watches may never show what has gone back.
 func TestLentPodsDoNotRunAgainAfterARestoreOfEtcd(t *testing.T) {
+	restoreUnderLentPods(t, (*lentRig).Restore)
+}
+
+func TestLentPodsDoNotRunAgainAfterARestoreOfEtcdAndARestartOfTheScheduler(t *testing.T) {
+	restoreUnderLentPods(t, func(r *lentRig, snapshot string) {
+		r.Scheduler.Kill()
+		r.Restore(snapshot)
+		r.StartLendingScheduler(r.Lending)
+	})
+}
+
+func restoreUnderLentPods(t *testing.T, restore func(r *lentRig, snapshot string)) {
 	r, _ := newLentPool(t, 1)
-	r.Apply(lentPod("first", large, "", "") + lentPod("second", large, "annotations: {"+runFor+": 0s},", "") + lentPod("long", "10Mi", "", ""))
+	r.Apply(lentPod("first", large, "", "") + lentPod("second", large, "", "") + lentPod("long", "10Mi", "", ""))
 	r.awaitRunning("first")
-	node := r.awaitRunning("long")
+	r.awaitRunning("long")
 	snapshot := r.Snapshot()
 	renewal := func() string {
 		return r.Kubectl("-n", "kube-node-lease", "get", "lease/sublet", "-o", "jsonpath={.spec.renewTime}")
@@ -204,18 +217,16 @@ func TestLentPodsDoNotRunAgainAfterARestoreOfEtcd(t *testing.T) {
 	saved := renewal()
 	kubetest.Await(t, "the Lease to be renewed", func() bool { return renewal() != saved })
 	r.Kubectl("delete", "pod/first")
+	r.awaitRunning("second")
+	r.kubelets.show(r.kubelets.last("second"), corev1.PodSucceeded) // Only once, so that its admission lasts if it is bound again.
 	r.AwaitValue("pod/second", phase, "Succeeded")
-	r.kubelets.mu.Lock()
-	r.kubelets.down = node // It would act out a pod that is bound again as a new one.
-	r.kubelets.mu.Unlock()
-	r.Scheduler.Kill() // As Kubernetes asks, since its watches would never show what has gone back.
-	r.Restore(snapshot)
-	r.StartLendingScheduler(r.Lending)
+	restore(r, snapshot)
 	for _, name := range []string{"first", "second"} { // The machines fail the test if either is admitted again.
 		kubetest.Await(t, name+" to be deleted, or bound to the admission that it has", func() bool {
-			_, end := r.machines.of(string(r.kubelets.last(name).UID))
+			pod := r.kubelets.last(name)
+			_, end := r.machines.of(string(pod.UID))
 			return r.Get("pod/"+name, ".metadata.uid") == "" || r.Get("pod/"+name, ".metadata.deletionTimestamp") != "" ||
-				end.Reason == 0 && r.Get("pod/"+name, ".spec.nodeName") != ""
+				end.Reason == 0 && r.Get("pod/"+name, ".spec.nodeName") == r.admissions.nodeOf(pod)
 		})
 	}
 	if _, end := r.machines.of(r.Get("pod/long", ".metadata.uid")); end.Reason != 0 || r.Get("pod/long", ".metadata.deletionTimestamp") != "" {

@@ -9,4 +9,11 @@ Since the fix of groups that broke an anti-affinity, such a pod must pass kube-s
 
 **Not taken.** Binding without the filters after a restore. The adapter that takes over can't always tell that there was one.
 
-**Fix.** The test left out a step of Kubernetes' own procedure, which is to restart the scheduler. It now takes it, and the manual says so. Its assertions are as before, but it covers less: the stand-in kubelet is now off after the restore, and so no longer checks bindings then.
+**A first answer** was to restart the scheduler in the test, as Kubernetes' own procedure does, and to switch its kubelet off. That left the fault, and lost the check on binds.
+
+**Fix.** A session that begins after a restore notes the pods that are admitted and not bound. It knows of the restore from the stored cursor, or because such a pod has its gate again. If the scheduler asks for the binding of none of them
+for a minute, their admissions are stopped. They are then deleted, like the other pods that may have run.
+
+**Left.** If the snapshot lacks no end, a pod whose gate was already lifted shows nothing. It waits for the scheduler's restart.
+
+**Tests.** `TestAPodWhoseBindingWasUndoneDoesNotWaitForEverForAStaleScheduler`. `TestLentPodsDoNotRunAgainAfterARestoreOfEtcd` leaves the scheduler and the kubelet running again, and a second test restarts the scheduler.

@@ -56,6 +56,7 @@ type lentPod struct {
 
 	askJob   bool      // See core.askJobs.
 	lingered bool      // See lentKind.mustStop.
+	unasked  bool      // See undone.go.
 	told     bool      // Its kill was given to core.tell.
 	reported bool      // Kubernetes shows its end.
 	finalAt  mono.Time // When its end was first to be shown.
@@ -71,6 +72,7 @@ type lending struct {
 	offers   map[uid]*pod
 	awaited  int    // The offers that the scheduler has yet to look at.
 	binding  []*pod // The offers that it has asked to bind.
+	undone   undone
 	tendAt   mono.Time
 	// ahead has, for a node, the offer of a pod that has missed one before. The scheduler pauses for seconds before it tries such a
 	// pod again, and newer ones, whose start can close a small node's grant, would pass it for ever.
@@ -181,7 +183,7 @@ func (c lentKind) chargeOf(p *pod) charge {
 func (c lentKind) mustStop(now mono.Time, p *pod) bool {
 	switch l := p.lent; {
 	case l.boundTo == "":
-		return p.abandoned()
+		return p.abandoned() || l.unasked
 	case p.wanted: // If it is being deleted, its kubelet gives it its grace.
 		return l.boundTo != p.realNode()
 	case !l.lingered: // Its node is about to say that it has exited, which the ledger should show in place of a stop.
@@ -289,6 +291,7 @@ func (c *core) tendLent(now mono.Time) {
 			c.lapse(now, p)
 		}
 	}
+	c.tendUndone(now)
 	c.tendClasses(now)
 	c.groups.touchAll()
 }

@@ -178,7 +178,7 @@ func (p *pod) clearToBind(now mono.Time) bool {
 	if !l.calling(now) {
 		readyAt = now
 	}
-	return !p.deleting && l.filteredFor(readyAt)
+	return !p.deleting && !l.unasked && l.filteredFor(readyAt)
 }
 
 func (c *core) awaitAdmission(p *pod) {

@@ -119,6 +119,7 @@ func TestALedgerPutBackFromASnapshotIsNoticed(t *testing.T) {
 				return done
 			})
 			problems := must(viewer.GetStatus(ctx, &pb.GetStatusRequest{})).GetLedgerProblems()
+			equal(t, "the status still tells of the hold", strings.Contains(strings.Join(problems, ""), "no work starts"), false)
 			equal(t, "the status says so", strings.Contains(strings.Join(problems, ""), "rolled back"), true)
 		})
 	}

@@ -17,4 +17,4 @@ Handing the clock from keeper to agent would have mended the first seed alone: i
 
 **Test.** `TestAServiceThatTheKeeperHeldForLongIsNotHurtByLaterKills`.
 
-The same search later found that [the keeper's last kills could join](keepers-last-kills-join.md).
+The same search later found that [the keeper's last kills could join](keepers-last-kills-join.md), and so could [its kills and the agent's hold](kills-after-the-agents-hold.md).

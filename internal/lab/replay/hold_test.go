@@ -2,6 +2,7 @@ package replay
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -35,5 +36,46 @@ batch:
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// The agent kills for the first of two new services, and dies. The second would take the cores that the first needs for its queue.
+func TestTheKeepersKillsForANewServiceDoNotProlongTheWaitOfTheLast(t *testing.T) {
+	const load = "cpu: {points: [[0s, 0.94]]}, memory: {points: [[0s, 0.88]]}"
+	_, err := Trial{MayStandEmpty: true, Scenario: fmt.Sprintf(`name: holds
+seed: 1
+duration: 60s
+warmup: 10s
+fleet:
+  - name: web
+    nodes: 12
+    cpu: 2
+    memory: 24Gi
+    services:
+      - {name: first, from: 40.3s, cpu_request: 0.998, memory_request: 9Gi, work: 5ms, p99_target: 100ms, %[1]s}
+      - {name: second, from: 41.13s, cpu_request: 1, memory_request: 9Gi, work: 1ms, p99_target: 13ms, %[1]s}
+batch:
+  born_huge: false
+  per_hour: backlog
+  tasks:
+    - {share: 1, cpu: 0.125, memory: 512Mi, median: 80s, sigma: 0.9, max: 4m, huge: 0}
+faults:
+  - {at: 40.551s, do: kill, target: agents, share: 1, for: 8s}
+`, load)}.Run(t.Context(), Options{})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheKeepersKillsBetweenTheStepsOfAStutteringAgentDoNotJoinItsHold(t *testing.T) {
+	for _, luck := range []uint64{39, 123, 182} {
+		trial := DrawSurge(50000187).Hostile()
+		head, _, _ := strings.Cut(trial.Scenario, "  - name: jump")
+		_, rollout, _ := strings.Cut(trial.Scenario, "  - name: rollout")
+		shorter := strings.NewReplacer("seed: 50000187", fmt.Sprint("seed: ", luck), "duration: 5m0s", "duration: 2m5s")
+		trial.Seed, trial.Scenario = luck, shorter.Replace(head+"  - name: rollout"+rollout)
+		if _, err := trial.Run(t.Context(), Options{}); err != nil {
+			t.Errorf("with luck %d: %v", luck, err)
+		}
 	}
 }

@@ -89,7 +89,7 @@ func New(cfg Config, h host.Host, policy planner.Maker, out Out) *Core {
 		armed.Sharing = grant.DefaultSharing
 	}
 	c.terms.Sharing, c.decision.Sharing = armed.Sharing, armed.Sharing
-	c.decision.SurgedAt = armed.SurgedAt
+	c.decision.SurgedAt, c.decision.WaitedAt = armed.SurgedAt, armed.WaitedAt
 	c.count(h.Containers())
 	c.amount = c.allocated
 	if !c.allocated.IsZero() { // The last agent's limit holds until this one has written its own, and its sweeps may use all of that.
@@ -249,7 +249,7 @@ func (c *Core) enforce(now mono.Time) {
 func (c *Core) arm() {
 	c.host.Arm(host.Watch{Beat: c.stepped, LeaseStart: c.leaseStart, Lease: c.lease, Reserve: c.decision.Usage.Reserve.Memory,
 		Used: c.decision.Usage.Services.Memory, WakeAt: c.decision.Limits.WakeAt, GoneBy: c.goneBy(), Sharing: c.decision.Sharing,
-		SurgedAt: c.decision.SurgedAt})
+		SurgedAt: c.decision.SurgedAt, WaitedAt: c.decision.WaitedAt})
 }
 
 // goneBy returns [host.Watch.GoneBy]. A broker says when a container's own lease runs out, but not how long that one holds.

@@ -44,6 +44,7 @@ type Envelope struct {
 	atRisk      float64       // The core-seconds that the services would lose in the worst surge.
 	withinAt    mono.Time     // When batch was last within their tolerance.
 	killedAt    mono.Time     // When a victim was last dying.
+	waitedAt    mono.Time     // See [host.Watch.WaitedAt].
 	lookedAt    mono.Time
 	batchMemory grant.Bytes // Then.
 	tookOverAt  mono.Time   // When it last followed another process, whose victims may have left a queue.
@@ -53,7 +54,7 @@ type Envelope struct {
 // Inherit takes over from an earlier agent, before the first Look. A race for memory may be under way.
 func (e *Envelope) Inherit(w *host.Watch) {
 	e.Resume(w.Beat, w.Used)
-	e.sharing, e.surges.worseAt = w.Sharing, w.SurgedAt
+	e.sharing, e.surges.worseAt, e.waitedAt = w.Sharing, w.SurgedAt, w.WaitedAt
 }
 
 // Look takes a reading.
@@ -104,6 +105,9 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	if victims.killed > 0 {
 		e.killedAt = s.At
 	}
+	if l.Clearing && e.killedAt >= e.HeldAt {
+		e.waitedAt = s.At
+	}
 	e.Limit(s, l)
 	e.growth.plan(e, containers, l, !e.breaker.open(s.At) && !e.Holding)
 	e.growth.clamp(containers, l)
@@ -118,7 +122,7 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 		}
 	}
 	e.offers.offered = o.Offer.CPU.Cores()
-	o.ClearTime, o.SurgedAt = e.clearTime(o.Deadline), e.surges.worseAt
+	o.ClearTime, o.SurgedAt, o.WaitedAt = e.clearTime(o.Deadline), e.surges.worseAt, e.waitedAt
 	o.RaceAhead = e.Grown(Restore/2) > e.Free
 	o.SlowestClearTime = duration(e.All.Longest/e.paceWith(e.LeastIdle)) + lookAhead
 }

@@ -29,8 +29,8 @@ type Orders struct {
 	SlowestClearTime time.Duration
 	// RaceAhead says that the services will run out of memory within a second, if they go on growing. The envelope sets it.
 	RaceAhead bool
-	// SurgedAt is for [host.Watch]. The envelope sets it.
-	SurgedAt mono.Time
+	// SurgedAt and WaitedAt are for [host.Watch]. The envelope sets them.
+	SurgedAt, WaitedAt mono.Time
 }
 
 // Deadline is how near batch is to having to go, whatever the services do.

@@ -203,6 +203,8 @@ type Watch struct {
 	Sharing grant.Sharing
 	// SurgedAt is when the services last surged harder than was expected of them, or zero.
 	SurgedAt mono.Time
+	// WaitedAt is when the agent last held a service after it had killed for it, or zero.
+	WaitedAt mono.Time
 }
 
 // Unattended is the longest that batch outlasts its agent. Only a pool that asks for a longer lease than the default gets over 15 s.

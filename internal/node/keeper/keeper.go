@@ -27,6 +27,7 @@ type Core struct {
 	alertAt   mono.Time // When it began to watch the machine. Zero while the agent has beaten since.
 	guardedAt mono.Time // When it last stood in for a silent agent.
 	slowdown  slowdown
+	hold      hold
 	growing   bool      // It has killed for the services' growth, and not yet for more of it.
 	forcedAt  mono.Time // When it last did.
 	inCharge  bool
@@ -136,8 +137,8 @@ func (c *Core) kill(containers []host.Container, w *host.Watch, silent bool) {
 	} else if silent {
 		victims = c.withGrowth(victims, containers, w)
 	}
-	if n.Holding && c.mustEmpty(victims, w) {
-		victims = reclaim.Choose(victims, containers, []reclaim.Demand{n.ForHeldStart()})
+	if n.Holding {
+		victims = c.forHold(victims, containers, w, silent)
 	}
 	if silent && (!n.Holding || len(victims) == 0) {
 		victims = c.withEmptying(victims, containers, w)
@@ -152,20 +153,12 @@ func (c *Core) kill(containers []host.Container, w *host.Watch, silent bool) {
 	}
 }
 
-// mustEmpty reports whether all of batch should go with the victims that a held service waits for. A long wait takes much of
-// that service's Restore, and whoever kills next won't know of it. Nor could the kills at the end of the hold be put off.
-func (c *Core) mustEmpty(victims []reclaim.Victim, w *host.Watch) bool {
-	n, now := &c.node, c.sample.At
-	wait := now.Sub(n.HeldAt) + n.Slowest(reclaim.BatchOf(victims))
-	return len(victims) > 0 && n.MayEmptyForHold() && (wait > envelope.BriefHold || c.left(now, w) < envelope.EvictionInterval)
-}
-
 // crowded reports whether the services could need the cores of so many victims.
 func (c *Core) crowded(victims float64) bool {
 	return c.node.LeastIdle < victims+max(1, c.node.Cores/8)
 }
 
-// limit lets no container grow, and holds a new service until it has its room.
+// limit lets no container grow, and holds a new service until it has its room and would start behind no queue.
 func (c *Core) limit(containers []host.Container, w *host.Watch, silent bool, l *host.Limits) {
 	n, now := &c.node, c.sample.At
 	var dying reclaim.Batch
@@ -179,7 +172,7 @@ func (c *Core) limit(containers []host.Container, w *host.Watch, silent bool, l 
 		}
 	}
 	// An agent that is alive ends the hold itself. It may know of a queue that victims have left.
-	l.High, l.Clearing = envelope.LeastHigh, n.Holding && (!n.Fitted() || dying.Count > 0 || !silent)
+	l.High, l.Clearing = envelope.LeastHigh, n.Holding && (!n.Fitted() || dying.Count > 0 || now < c.hold.caughtUpAt || !silent)
 	// The last few victims of a large batch would keep the services from working off its queue for longer at idle priority.
 	c.crowding = dying.Count > 0 && (c.crowding || c.crowded(dying.Count))
 	l.Hurry = dying.Count > 0 && (n.Holding || n.Pressed(dying) || c.crowding || overdue || c.left(now, w) < envelope.EvictionInterval)

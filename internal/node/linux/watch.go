@@ -22,14 +22,15 @@ type armed struct {
 }
 
 // On file, an armed is little-endian words: the version, its fields, and a checksum that shows up a torn read. The
-// alarm's fields follow, with a checksum of it all. Then come GoneBy and the rest, each in the same way, so
+// alarm's fields follow, with a checksum of it all. Then come GoneBy, the terms of sharing and WaitedAt, each in the same way, so
 // that an agent and a keeper of different releases read what both know.
 const (
 	watchVersion = 1
 	firstWords   = 12
 	alarmWords   = firstWords + 4
 	goneByWords  = alarmWords + 2
-	watchWords   = goneByWords + 5
+	surgeWords   = goneByWords + 5
+	watchWords   = surgeWords + 2
 	wordSize     = 8
 )
 
@@ -46,10 +47,11 @@ func (a armed) encode() (b watchBytes) {
 		0, int64(a.Used), int64(a.WakeAt), int64(a.Unseen),
 		0, int64(a.GoneBy),
 		0, int64(a.Sharing.Patience), a.Sharing.Surge.CPUPercent, int64(a.Sharing.Surge.Growth), int64(a.SurgedAt),
+		0, int64(a.WaitedAt),
 	} {
 		binary.LittleEndian.PutUint64(b[i*wordSize:], uint64(word))
 	}
-	for _, last := range [...]int{firstWords - 1, alarmWords - 1, goneByWords - 1, watchWords - 1} {
+	for _, last := range [...]int{firstWords - 1, alarmWords - 1, goneByWords - 1, surgeWords - 1, watchWords - 1} {
 		binary.LittleEndian.PutUint64(b[last*wordSize:], uint64(b.checksum(last)))
 	}
 	return b
@@ -70,6 +72,9 @@ func (b *watchBytes) decode() (armed, bool) {
 		Floor: Floor{Memory: grant.Bytes(word(6)), CountsActiveCache: word(7) != 0, Disk: grant.Bytes(word(8)), Files: word(9), PIDs: word(10)},
 	}
 	if word(watchWords-1) == b.checksum(watchWords-1) {
+		a.WaitedAt = mono.Time(word(surgeWords))
+	}
+	if word(surgeWords-1) == b.checksum(surgeWords-1) {
 		a.Sharing.Patience = time.Duration(word(goneByWords))
 		a.Sharing.Surge = grant.Surge{CPUPercent: word(goneByWords + 1), Growth: grant.Bytes(word(goneByWords + 2))}
 		a.SurgedAt = mono.Time(word(goneByWords + 3))

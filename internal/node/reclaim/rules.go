@@ -212,6 +212,12 @@ func (n *Node) MayEmptyForHold() bool {
 	return n.Cost <= n.Budget+placementShare*n.heldCores*CatchUp.Seconds()
 }
 
+// CatchUpInHold returns how long the running services may take to work off the death of some victims, while the held ones leave their
+// cores idle.
+func (n *Node) CatchUpInHold(victims Batch) time.Duration {
+	return seconds(n.CostOf(victims) / (n.LeastIdle + n.heldCores))
+}
+
 // LostAfterHold returns the core-seconds that the services would lose in the worst surge, if the chosen containers were killed now,
 // no others after them, and the held services were let go after a wait. The running ones have all of their memory at once.
 // It also returns when they would begin to lose most of that.

@@ -25,8 +25,12 @@ func (e *Envelope) cpuDeadline(now mono.Time, k *host.Container) time.Duration {
 	return within
 }
 
-// noticeOf returns the notice of a container that runs out of patience. That comes out of the patience, and can't be taken back.
-func (e *Envelope) noticeOf(k *host.Container) time.Duration { return min(k.Notice, e.patienceOf(k)/4) }
+// NoticeWithin returns the notice of a container that runs out of patience. That comes out of the patience, and can't be taken back.
+func NoticeWithin(patience time.Duration, k *host.Container) time.Duration {
+	return min(k.Notice, patience/4)
+}
+
+func (e *Envelope) noticeOf(k *host.Container) time.Duration { return NoticeWithin(e.patienceOf(k), k) }
 
 // noticeDue returns the notice that a container has yet to be given before it is killed for CPU.
 func (e *Envelope) noticeDue(k *host.Container) time.Duration {

@@ -58,7 +58,7 @@ func (p *overcommit) mayRise(c *cpuState) bool {
 func (p *overcommit) noteOutlasted(c *cpuState) {
 	for i := range c.containers {
 		k := &c.containers[i]
-		if k.End.Reason == container.ReclaimedCPU && k.WaitingSince != 0 && k.Since.Sub(k.WaitingSince)+min(k.Notice, grant.MinPatience/4) > grant.MinPatience*3/4 {
+		if k.End.Reason == container.ReclaimedCPU && k.WaitingSince != 0 && k.Since.Sub(k.WaitingSince)+envelope.NoticeWithin(grant.MinPatience, k) > grant.MinPatience*3/4 {
 			p.outlastedAt = max(p.outlastedAt, k.Since)
 		}
 	}

@@ -26,6 +26,7 @@ const (
 	Absent                 // The id has no record, and the command only looked.
 	Unchanged              // The closures were already as asked, so no version was made.
 	Stranger               // The node has no proof that it may join the pool, and was not in it.
+	Deferred               // The leader left the command out of its entry, so it is to be sent again.
 )
 
 // Result answers one Batch. Its slices run parallel to the batch's, and are empty unless Verdict is Done.

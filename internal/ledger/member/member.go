@@ -53,7 +53,8 @@ type Member struct {
 	closing   chan struct{} // Operators' commands take turns.
 	appliedIn atomic.Uint64 // A term in which it has applied all that earlier leaders committed.
 
-	oldBrokerCalled atomic.Bool // A broker of an older release has proposed since keepUpgrading last looked.
+	oldBrokerCalled atomic.Pointer[time.Time] // When a broker of an older release last proposed, if one has.
+	upgradeOverdue  atomic.Bool               // It has led for upgradeAfter with no such call, and some member holds the upgrade up.
 }
 
 // Start checks the data folder and starts a member on a plain TCP listener, which it closes when it is closed or

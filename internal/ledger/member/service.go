@@ -55,6 +55,9 @@ func (s service) Commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitRes
 	if r.GetPlannedAt() != nil || r.GetSourcePlannedAt() != nil {
 		return s.proposeCommand(ctx, format, r)
 	}
+	if format < ledger.Format5 && hasStopReason(r.GetBatch()) && s.upgradeIsNear() {
+		return s.proposeWithoutStops(ctx, format, r.GetBatch())
+	}
 	return s.propose(ctx, format, r.GetBatch())
 }
 

@@ -3,11 +3,14 @@ package member
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/internal/ledger"
+	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 )
 
 // A cluster is upgraded one process at a time, so its leader goes on writing the older format until every member and
@@ -17,6 +20,8 @@ const (
 	// upgradeAfter is how long a leader must have heard from no older broker. Any that lives has ticked by then.
 	upgradeAfter = ledger.FenceAfter + time.Second
 	upgradeEvery = 500 * time.Millisecond
+	// oldBrokerGone is how long an older broker must be silent, for the upgrade to seem near. It is over two of its ticks.
+	oldBrokerGone = 400 * time.Millisecond
 )
 
 var errOldBroker = errors.New("the cluster has been upgraded, and this broker is too old for it: upgrade it")
@@ -30,7 +35,7 @@ func (m *Member) formatFor(ctx context.Context, reads uint32) (uint32, error) {
 	}
 	format := m.state.format()
 	if reads < ledger.Format {
-		m.oldBrokerCalled.Store(true)
+		m.oldBrokerCalled.Store(new(time.Now()))
 	}
 	if max(reads, ledger.Format1) < format {
 		return 0, connect.NewError(connect.CodeFailedPrecondition, errOldBroker)
@@ -42,17 +47,47 @@ func (m *Member) formatFor(ctx context.Context, reads uint32) (uint32, error) {
 func (m *Member) keepUpgrading() {
 	ticker := time.NewTicker(upgradeEvery)
 	defer ticker.Stop()
-	for quietSince := time.Now(); m.state.format() < ledger.Format; {
+	for ledSince := time.Now(); m.state.format() < ledger.Format; {
 		select {
 		case <-m.Done():
 			return
 		case <-ticker.C:
 		}
-		if m.oldBrokerCalled.Swap(false) || !m.Leads() {
-			quietSince = time.Now()
+		if !m.Leads() {
+			ledSince = time.Now()
 		}
-		if time.Since(quietSince) >= upgradeAfter && m.log.AllRead(ledger.Format) {
+		due := time.Since(ledSince) >= upgradeAfter && !m.oldBrokerCalledWithin(upgradeAfter)
+		ready := due && m.log.AllRead(ledger.Format)
+		if m.upgradeOverdue.Store(due && !ready); ready {
 			_, _ = m.propose(context.Background(), ledger.Format, nil) // After a failure it tries again.
 		}
 	}
+}
+
+func (m *Member) oldBrokerCalledWithin(d time.Duration) bool {
+	at := m.oldBrokerCalled.Load()
+	return at != nil && time.Since(*at) < d
+}
+
+// upgradeIsNear reports whether the leader seems to wait only for upgradeAfter to pass. It is never so for much longer than that.
+func (m *Member) upgradeIsNear() bool {
+	return !m.oldBrokerCalledWithin(oldBrokerGone) && m.log.OlderVoter() == "" && !m.upgradeOverdue.Load()
+}
+
+func hasStopReason(batch *pb.Batch) bool {
+	return slices.ContainsFunc(batch.GetStops(), func(s *pb.Stop) bool { return s.GetReason() != 0 })
+}
+
+// proposeWithoutStops is for stops whose reasons an older format would drop. Their schedulers send them again.
+// The rest of the batch can't wait: a broker that does not tick is fenced.
+func (m *Member) proposeWithoutStops(ctx context.Context, format uint32, batch *pb.Batch) (*pb.CommitResponse, error) {
+	rest := proto.CloneOf(batch)
+	rest.Stops = nil
+	response, err := m.propose(ctx, format, rest)
+	if result := response.GetResult(); ledger.Verdict(result.GetVerdict()) == ledger.Done {
+		for range batch.GetStops() {
+			result.Stops = append(result.Stops, foundTo(ledger.Found{Verdict: ledger.Deferred}))
+		}
+	}
+	return response, err
 }

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/proto"
 
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/pki"
@@ -24,16 +26,24 @@ func TestTheFormatRisesOnlyOnceNoOlderBrokerIsLeft(t *testing.T) {
 	synctest.Test(t, formatRises)
 }
 
-func formatRises(t *testing.T) {
+// aloneInAnOldFormat starts a member that says it reads up to a format, and returns what stops it.
+func aloneInAnOldFormat(t *testing.T, reads uint32) (m *Member, stop func()) {
 	listener, dir := bufconn.Listen(1), t.TempDir() // A lone member calls nobody.
 	peers := []Peer{{Name: "m", Address: "m.test:7401"}}
 	must(raftlog.Found(dir, "m", peers, func(_ grant.ClusterID, w io.Writer) error {
 		_, err := w.Write(unpacked("first-snapshot.gz"))
 		return err
 	}))
-	m := must(Start(listener, Options{Name: "m", Dir: dir, Members: peers, Credentials: pkitest.New(t).Credentials(pki.Broker, "m")}))
-	defer time.Sleep(time.Minute) // For its goroutines' last timers.
-	defer m.Close()
+	m = must(Start(listener, Options{Name: "m", Dir: dir, Members: peers, Reads: reads, Credentials: pkitest.New(t).Credentials(pki.Broker, "m")}))
+	return m, func() {
+		_ = m.Close()
+		time.Sleep(time.Minute) // For its goroutines' last timers.
+	}
+}
+
+func formatRises(t *testing.T) {
+	m, stop := aloneInAnOldFormat(t, ledger.Format)
+	defer stop()
 	asOldBroker := func() error {
 		_, err := service{m}.Commit(t.Context(), &pb.CommitRequest{Format: ledger.Format1, Reads: ledger.Format2})
 		return err
@@ -50,6 +60,56 @@ func formatRises(t *testing.T) {
 	}
 	if err := asOldBroker(); err == nil || !strings.Contains(err.Error(), "upgrade it") {
 		t.Errorf("an older broker that comes back: %v", err)
+	}
+}
+
+func TestAStopWaitsForItsReasonToBeKeptOnlyWhileTheUpgradeIsNear(t *testing.T) {
+	for name, c := range map[string]struct {
+		memberReads   uint32
+		oldBrokerRuns bool
+		reason, kept  container.StopReason
+		within        time.Duration
+	}{
+		"all are upgraded":     {ledger.Format, false, container.StopJob, container.StopJob, upgradeAfter + time.Second},
+		"it has no reason":     {ledger.Format, false, 0, 0, 0},
+		"a broker is older":    {ledger.Format, true, container.StopJob, 0, 0},
+		"a member holds it up": {ledger.Format4, false, container.StopJob, 0, upgradeAfter + time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m, stop := aloneInAnOldFormat(t, c.memberReads)
+			defer stop()
+			for !m.Leads() {
+				time.Sleep(100 * time.Millisecond)
+			}
+			asOldBroker := func() {
+				must(service{m}.Commit(t.Context(), &pb.CommitRequest{Format: ledger.Format1, Reads: ledger.Format4}))
+			}
+			commit := func(b ledger.Batch) *ledger.Result {
+				return resultFrom(must(service{m}.Commit(t.Context(), commitRequest(&b))).GetResult())
+			}
+			asOldBroker()
+			joined, seq := commit(ledger.Batch{Join: &api.Broker{Name: "b"}}), uint64(0)
+			tickWith := func(b ledger.Batch) *ledger.Result {
+				seq++
+				b.Cluster, b.Broker, b.Seq, b.Tick = joined.Cluster, joined.Joined, seq, new(ledger.Tick)
+				return commit(b)
+			}
+			first := tickWith(ledger.Batch{Attaches: []ledger.Attach{{Node: "n", Attempt: 1}}, Opens: []ledger.Open{{Pool: "p"}}})
+			session := api.Session{Cluster: joined.Cluster, Pool: "p", Number: first.Opens[0].Session}
+			tickWith(ledger.Batch{Allocates: []ledger.Allocate{{ID: "member", Session: session, Node: "n", Epoch: first.Attaches[0].Epoch}}})
+			if time.Sleep(oldBrokerGone); c.oldBrokerRuns {
+				asOldBroker()
+			}
+			stops := ledger.Batch{Stops: []ledger.Stop{{ID: "member", Session: session, Reason: c.reason}}}
+			for began := time.Now(); tickWith(stops).Stops[0].Verdict == ledger.Deferred; time.Sleep(100 * time.Millisecond) {
+				if time.Since(began) >= c.within {
+					t.Fatalf("%s, and the stop is still deferred after %v", name, c.within)
+				}
+			}
+			if r, _ := m.state.ledger.Get("member"); !r.Stopping || r.StopReason != c.kept {
+				t.Errorf("%s, and the ledger has %+v", name, r)
+			}
+		})
 	}
 }
 

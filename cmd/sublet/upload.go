@@ -42,6 +42,7 @@ type uploader struct {
 	sending *errgroup.Group
 	room    *semaphore.Weighted
 	sent    map[container.Chunk]bool
+	upload  atomic.Uint64 // The first that a scheduler has offered.
 	// fast means that the link carries several chunks well within the time that a scheduler allows each. Until then they go one by one.
 	fast atomic.Bool
 }
@@ -121,9 +122,11 @@ func (u *uploader) send(chunk container.Chunk, data []byte) error {
 	if err != nil || found.GetStored() {
 		return err
 	}
+	u.upload.CompareAndSwap(0, found.GetNewUpload())
+	request := &pb.PutChunkRequest{Team: u.team, Chunk: string(chunk), Data: data, Upload: u.upload.Load()}
 	for try := 1; ; try++ {
 		began := time.Now()
-		_, err := client.Call(u.ctx, &remote.Servers, queueclient.API.PutChunk, &pb.PutChunkRequest{Team: u.team, Chunk: string(chunk), Data: data})
+		_, err := client.Call(u.ctx, &remote.Servers, queueclient.API.PutChunk, request)
 		u.fast.Store(time.Since(began) < 2*client.CallTimeout)
 		if connect.CodeOf(err) != connect.CodeResourceExhausted || try == busyTries || mono.Sleep(u.ctx, busyPause) != nil {
 			return err

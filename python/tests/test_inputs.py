@@ -121,6 +121,30 @@ class Inputs(unittest.TestCase):
             self.assertEqual(client.submit(["work"], tasks=tasks, cpu=1000).tasks, len(tasks))
 
 
+class Uploads(unittest.TestCase):
+    def numbers_sent(self, offers: list[JSON]) -> list[str | None]:
+        """Uploads two chunks to a scheduler that adds those to its answers."""
+        sent: list[str | None] = []
+
+        def call(method: str, request: JSON) -> JSON:
+            if method.endswith("HasChunk"):
+                return {"stored": False} | offers.pop(0)
+            sent.append(request.get("upload"))
+            return {}
+
+        uploader = _upload.Uploader(call, "ads")
+        uploader.send("files", b"one")
+        uploader.send("files", b"two")
+        uploader.finish({"spec": {"files": []}})
+        return sent
+
+    def test_all_chunks_have_the_first_number_that_was_offered(self) -> None:
+        self.assertEqual(self.numbers_sent([{"new_upload": number} for number in "789"]), ["7", "7"])
+
+    def test_a_scheduler_that_offers_no_number_gets_none(self) -> None:
+        self.assertEqual(self.numbers_sent([{}, {}, {}]), [None, None])
+
+
 class Changes(unittest.TestCase):
     def upload(self, source: str, length: int) -> None:
         """Rewrites a file of 20 MiB in place, to some length, when its first chunk has been read."""

@@ -63,6 +63,7 @@ type Keeper struct {
 
 	mu      sync.Mutex
 	uses    map[store.ChunkPlace]use
+	refused map[teamsUpload]time.Time // When each lost its chunks.
 	storeID string
 	accounts
 }
@@ -71,12 +72,13 @@ type use struct {
 	at     time.Time // When a caller last asked for the chunk, or a sweep found it named, or first saw it.
 	stored bool      // It had a copy that was not retired, which stays for as long as this is set.
 	calls  int       // To the store, that are under way.
+	upload Upload    // Set while the one that added the chunk is all that has asked for it.
 }
 
 // NewKeeper takes a nil Opener if there is no store.
 func NewKeeper(open Opener, pool string, queue Queue) *Keeper {
 	return &Keeper{
-		Quota: DefaultQuota, open: open, pool: pool, queue: queue, uses: map[store.ChunkPlace]use{},
+		Quota: DefaultQuota, open: open, pool: pool, queue: queue, uses: map[store.ChunkPlace]use{}, refused: map[teamsUpload]time.Time{},
 		accounts: accounts{charges: map[store.ChunkPlace]charge{}, byTeam: map[string]grant.Bytes{}},
 	}
 }
@@ -113,24 +115,30 @@ func (k *Keeper) renew(at store.ChunkPlace) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if last := k.uses[at]; last.stored {
-		k.uses[at] = use{time.Now(), true, last.calls}
+		k.uses[at] = use{at: time.Now(), stored: true, calls: last.calls}
 	}
 	return k.uses[at].stored
 }
 
 // hold comes before a call to the store, so that a sweep which retires the chunk meanwhile deletes nothing. A chunk that is not there leaves no trace.
-func (k *Keeper) hold(at store.ChunkPlace) (release func(stored bool)) {
-	note := func(stored bool, calls int) {
+func (k *Keeper) hold(at store.ChunkPlace, adder Upload) (release func(stored bool)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	last, known := k.uses[at]
+	if known {
+		adder = 0
+	}
+	k.uses[at] = use{time.Now(), last.stored, last.calls + 1, adder}
+	return func(stored bool) {
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		if now := (use{time.Now(), stored || k.uses[at].stored, k.uses[at].calls + calls}); now.stored || now.calls > 0 {
+		last := k.uses[at]
+		if now := (use{time.Now(), stored || last.stored, last.calls - 1, last.upload}); now.stored || now.calls > 0 {
 			k.uses[at] = now
 		} else {
 			delete(k.uses, at)
 		}
 	}
-	note(false, 1)
-	return func(stored bool) { note(stored, -1) }
 }
 
 // Has asks the store itself, so that a chunk which was lost there is uploaded again.
@@ -140,24 +148,32 @@ func (k *Keeper) Has(ctx context.Context, team string, chunk container.Chunk) (b
 		return false, err
 	}
 	at := store.PlaceOf(k.pool, team, chunk)
-	release := k.hold(at)
+	release := k.hold(at, 0)
 	has, err := s.HasChunk(ctx, k.expected(), at)
 	release(has)
 	return has, err
 }
 
-// Put stores content whose digest the caller has checked, if it fits the team's quota.
-func (k *Keeper) Put(ctx context.Context, team string, chunk container.Chunk, content []byte) error {
+// Put stores content whose digest the caller has checked, if it fits the team's quota. If not, the upload loses all that it has added.
+func (k *Keeper) Put(ctx context.Context, team string, upload Upload, chunk container.Chunk, content []byte) error {
+	at := store.PlaceOf(k.pool, team, chunk)
+	of := teamsUpload{at.Team(), upload}
+	if k.wasRefused(of) {
+		return k.errOverQuota()
+	}
 	if has, err := k.Has(ctx, team, chunk); has || err != nil {
 		return err
 	}
-	at := store.PlaceOf(k.pool, team, chunk)
-	release := k.hold(at)
+	release := k.hold(at, upload)
 	err := k.admit(ctx, at, len(content))
 	if err == nil {
 		err = k.opened.Load().PutChunk(ctx, k.expected(), at, content)
 	}
 	release(err == nil)
+	if upload != 0 && errors.Is(err, ErrOverQuota) || k.wasRefused(of) { // Another of its chunks may have been refused meanwhile.
+		k.undo(ctx, of)
+		return k.errOverQuota()
+	}
 	return err
 }
 
@@ -208,12 +224,17 @@ func (k *Keeper) sweep(ctx context.Context) error {
 		}
 	}
 	unmarked := k.inherit(ctx, s, places, named)
+	return cmp.Or(k.deleteAll(ctx, s, k.unused(places, named, cutoff)), unmarked)
+}
+
+// deleteAll takes chunks that no spec names, and whose uses have been forgotten.
+func (k *Keeper) deleteAll(ctx context.Context, s *store.Store, places []store.ChunkPlace) error {
 	var deleting errgroup.Group
 	deleting.SetLimit(callsAtOnce)
-	for _, at := range k.unused(places, named, cutoff) {
+	for _, at := range places {
 		deleting.Go(func() error { return k.delete(ctx, s, at) })
 	}
-	return cmp.Or(deleting.Wait(), unmarked)
+	return deleting.Wait()
 }
 
 // inherit takes from the store the last use of each chunk that is new to this term, and that no spec names.
@@ -250,12 +271,13 @@ func (k *Keeper) unused(places []store.ChunkPlace, named map[container.Chunk]boo
 	defer k.mu.Unlock()
 	for _, at := range places {
 		if last, seen := k.uses[at]; !seen || named[at.Chunk()] {
-			k.uses[at] = use{time.Now(), last.stored, last.calls}
+			k.uses[at] = use{at: time.Now(), stored: last.stored, calls: last.calls}
 		} else if last.at.Before(cutoff) {
 			old = append(old, at)
 		}
 	}
 	maps.DeleteFunc(k.uses, func(_ store.ChunkPlace, last use) bool { return last.at.Before(cutoff) })
+	maps.DeleteFunc(k.refused, func(_ teamsUpload, at time.Time) bool { return at.Before(cutoff) })
 	return old
 }
 

@@ -49,17 +49,17 @@ func lead(t *testing.T, story func(*leader)) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &leader{t: t, dir: t.TempDir(), confirms: func() error { return nil }}
 		l.Keeper = NewKeeper(bucket.Flags{Store: l.dir}.Open, "pool", l)
-		if err := l.Put(t.Context(), "ads", chunk, content); err == nil {
+		if err := l.Put(t.Context(), "ads", 0, chunk, content); err == nil {
 			t.Error("a folder that no agent has used took a chunk, as an empty mount point would")
 		}
 		l.check(l.opened.Load().Check(t.Context()))
-		if err := l.Put(t.Context(), "ads", chunk, content); err == nil {
+		if err := l.Put(t.Context(), "ads", 0, chunk, content); err == nil {
 			t.Error("a folder that no broker has named took a chunk")
 		}
 		id, err := l.opened.Load().ID(t.Context())
 		l.Expect(id)
 		l.Expect("")
-		l.check(err, l.Put(t.Context(), "ads", chunk, content))
+		l.check(err, l.Put(t.Context(), "ads", 0, chunk, content))
 		story(l)
 	})
 }
@@ -119,13 +119,13 @@ func TestASweepDeletesNothingThatASubmissionCountsOn(t *testing.T) {
 		},
 		"a successor came just before the delete": func(l *leader, successor *Keeper) {
 			l.confirms = func() error {
-				l.check(successor.Put(l.t.Context(), "ads", chunk, content), submit(successor, "ads"))
+				l.check(successor.Put(l.t.Context(), "ads", 0, chunk, content), submit(successor, "ads"))
 				return nil
 			}
 		},
 		"this leader found it just before it was retired": func(l *leader, _ *Keeper) {
 			l.confirms = func() error {
-				l.hold(store.PlaceOf("pool", "ads", chunk))(true)
+				l.hold(store.PlaceOf("pool", "ads", chunk), 0)(true)
 				return nil
 			}
 		},
@@ -185,7 +185,7 @@ func TestOneTeamCantFillTheStoreWithInputs(t *testing.T) {
 	k, full := NewKeeper(func() (*store.Store, error) { return store.New(bottomless{}), nil }, "pool", nil), make([]byte, container.MaxChunk)
 	broken := errors.New("it staged a TiB, and submitted nothing")
 	for i := 0; i < 1<<40/container.MaxChunk && broken != nil; i++ {
-		if k.Put(t.Context(), "ads", container.ChunkOf(fmt.Append(nil, i)), full) != nil {
+		if k.Put(t.Context(), "ads", 0, container.ChunkOf(fmt.Append(nil, i)), full) != nil {
 			broken = nil
 		}
 	}
@@ -198,7 +198,7 @@ func TestATeamsQuotaOutlastsItsLeaderAndComesBackWithTheSweep(t *testing.T) {
 	lead(t, func(l *leader) {
 		put := func(team, content string) error {
 			l.Quota = 3 * leastCharge
-			return l.Put(context.Background(), team, container.ChunkOf([]byte(content)), []byte(content))
+			return l.Put(context.Background(), team, 0, container.ChunkOf([]byte(content)), []byte(content))
 		}
 		l.check(errors.Join(put("etl", "a"), put("etl", "b")))
 		l.shortTerms(time.Hour)

@@ -58,6 +58,10 @@ func (k *Keeper) admit(ctx context.Context, at store.ChunkPlace, size int) error
 	if err := k.measure(ctx, at.Team()); err != nil || k.tryCharge(at, chargeFor(size)) {
 		return err
 	}
+	return k.errOverQuota()
+}
+
+func (k *Keeper) errOverQuota() error {
 	return fmt.Errorf("%w, %v. An input counts until about %.0f hours after the last task that could use it", ErrOverQuota, k.Quota, (Grace + sweepEvery).Hours())
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/base/store"
 )
 
@@ -22,7 +21,9 @@ func TestAChunkOfAnEarlierReleaseCountsForAboutItsSize(t *testing.T) {
 			l.check(os.MkdirAll(folder, 0o700), os.WriteFile(filepath.Join(folder, "WITHNOSIZE"), old, 0o600))
 			l.shortTerms(time.Hour)
 			l.Quota = counts + leastCharge
-			put := func(content ...byte) error { return l.Put(l.t.Context(), "etl", container.ChunkOf(content), content) }
+			put := func(content ...byte) error {
+				return l.Put(l.t.Context(), "etl", 0, container.ChunkOf(content), content)
+			}
 			if last, over := put('a'), put('b'); last != nil || !errors.Is(over, ErrOverQuota) {
 				t.Errorf("beside %d bytes, the last that fits: %v; one more: %v", size, last, over)
 			}
@@ -32,7 +33,7 @@ func TestAChunkOfAnEarlierReleaseCountsForAboutItsSize(t *testing.T) {
 
 func TestAStoreThatIsNotMountedForAWhileChangesNoAccount(t *testing.T) {
 	put := func(l *leader, content ...byte) error {
-		return l.Put(l.t.Context(), "ads", container.ChunkOf(content), content)
+		return l.Put(l.t.Context(), "ads", 0, container.ChunkOf(content), content)
 	}
 	list := func(l *leader) error { return l.listOnce(l.t.Context()) }
 	for name, c := range map[string]struct {
@@ -61,20 +62,4 @@ func TestAStoreThatIsNotMountedForAWhileChangesNoAccount(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAnInputThatIsRefusedLeavesRoomForASmallerOne(t *testing.T) {
-	lead(t, func(l *leader) {
-		l.Quota = 3 * leastCharge
-		upload := func(chunks ...byte) (err error) {
-			for i := 0; i < len(chunks) && err == nil; i++ {
-				err = l.Put(l.t.Context(), "ads", container.ChunkOf(chunks[i:i+1]), chunks[i:i+1])
-			}
-			return err
-		}
-		if err := upload('a', 'b', 'c'); !errors.Is(err, ErrOverQuota) {
-			l.t.Fatal(err)
-		}
-		knownbug.Shows(l.t, "refused-input-fills-quota", "reached the scheduler's --input-quota", upload('d'))
-	})
 }

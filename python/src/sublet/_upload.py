@@ -38,6 +38,7 @@ class Uploader:
         self._senders = ThreadPoolExecutor(_AT_ONCE)  # Its threads start at the first need, and end with it.
         self._sending: deque[Future[None]] = deque()
         self._sent: set[str] = set()
+        self._upload: str | None = None  # A scheduler of 0.4.0 offers none.
 
     def read(self, field: str, source: bytes | os.PathLike[str]) -> JSON:
         """Returns a File of the API's, without its path."""
@@ -73,15 +74,18 @@ class Uploader:
 
     def _check_store(self, field: str, request: JSON) -> None:
         try:
-            self._call(DATA + "HasChunk", request)
+            self._upload = self._call(DATA + "HasChunk", request).get("new_upload")
         except Error as error:
             if type(error) is not Error:  # Only those two refusals have no class of their own.
                 raise
             raise _NoStore(f"{field}: is over 1 MiB: {error}") from None
 
     def _put(self, request: JSON, data: bytes) -> None:
-        if self._call(DATA + "HasChunk", request)["stored"]:
+        found = self._call(DATA + "HasChunk", request)
+        if found["stored"]:
             return
+        if "new_upload" in found:  # The lead may have gone to a scheduler that takes none.
+            request = request | {"upload": self._upload or 0}
         request = request | {"data": base64.b64encode(data).decode()}
         for left in reversed(range(_BUSY_TRIES)):
             began = time.monotonic()

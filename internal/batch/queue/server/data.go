@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -48,7 +49,7 @@ func (s dataService) HasChunk(ctx context.Context, m *pb.HasChunkRequest) (*pb.H
 		return nil, coded(err)
 	}
 	stored, err := t.chunks.Has(ctx, queue.SpecTeam(team), chunk)
-	return &pb.HasChunkResponse{Stored: stored}, storeError(err)
+	return &pb.HasChunkResponse{Stored: stored, NewUpload: rand.Uint64()}, storeError(err)
 }
 
 func (s dataService) PutChunk(ctx context.Context, m *pb.PutChunkRequest) (*pb.PutChunkResponse, error) {
@@ -63,7 +64,7 @@ func (s dataService) PutChunk(ctx context.Context, m *pb.PutChunkRequest) (*pb.P
 	if err != nil {
 		return nil, coded(err)
 	}
-	return new(pb.PutChunkResponse), storeError(t.chunks.Put(ctx, queue.SpecTeam(team), chunk, m.GetData()))
+	return new(pb.PutChunkResponse), storeError(t.chunks.Put(ctx, queue.SpecTeam(team), chunks.Upload(m.GetUpload()), chunk, m.GetData()))
 }
 
 func storeError(err error) error {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -61,6 +62,29 @@ func TestAJobsChunksAreItsTeamsAndStayWhileItCanBeRetried(t *testing.T) {
 	must(s.WaitForJob(ctx, anyone, id, time.Minute))
 	if named := must(s.term.Load().NamedChunks()); len(named) > 0 {
 		t.Errorf("a job that is cancelled for good keeps %v", named)
+	}
+}
+
+func TestAnUploadThatTheQuotaRefusesGivesItsRoomBack(t *testing.T) {
+	ca, ctx, shared := pkitest.New(t), t.Context(), bucket.Flags{Store: t.TempDir()}
+	must(0, must(shared.Open()).Check(ctx))
+	s := alone(t, ca, t.TempDir(), false, func(s *Scheduler) {
+		keeper := chunks.NewKeeper(shared.Open, "default", s.term.Load())
+		keeper.Expect(must(must(shared.Open()).ID(ctx)))
+		keeper.Quota, s.term.Load().chunks = 256<<10, keeper
+	})
+	ads := remoteAs(ca.Credentials(pki.Submitter, "ads"), s.address).Best()
+	upload := func(texts ...string) (err error) {
+		var number uint64
+		for _, text := range texts {
+			chunk := string(container.ChunkOf([]byte(text)))
+			number = cmp.Or(number, must(ads.HasChunk(ctx, &pb.HasChunkRequest{Chunk: chunk})).GetNewUpload())
+			_, err = ads.PutChunk(ctx, &pb.PutChunkRequest{Chunk: chunk, Data: []byte(text), Upload: number})
+		}
+		return err
+	}
+	if large, small := upload("one", "two"), upload("three"); connect.CodeOf(large) != connect.CodeFailedPrecondition || small != nil {
+		t.Errorf("the large one: %v; then the small one: %v", large, small)
 	}
 }
 

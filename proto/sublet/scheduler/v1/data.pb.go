@@ -78,8 +78,10 @@ func (x *HasChunkRequest) GetChunk() string {
 }
 
 type HasChunkResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stored        bool                   `protobuf:"varint,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stored bool                   `protobuf:"varint,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	// A random number, for PutChunkRequest.upload. A scheduler of 0.4.0 gives none, and takes none.
+	NewUpload     uint64 `protobuf:"fixed64,2,opt,name=new_upload,json=newUpload,proto3" json:"new_upload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,13 +123,23 @@ func (x *HasChunkResponse) GetStored() bool {
 	return false
 }
 
+func (x *HasChunkResponse) GetNewUpload() uint64 {
+	if x != nil {
+		return x.NewUpload
+	}
+	return 0
+}
+
 type PutChunkRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Team  string                 `protobuf:"bytes,1,opt,name=team,proto3" json:"team,omitempty"`
 	// Data that has another digest is refused.
 	Chunk string `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	// At most 8 MiB.
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// Optional: a new_upload, the same for all the chunks of one submission. If the team's quota refuses one of them, the
+	// scheduler deletes those that this upload has added, unless another call has asked for them since, and refuses its later ones.
+	Upload        uint64 `protobuf:"fixed64,4,opt,name=upload,proto3" json:"upload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +193,13 @@ func (x *PutChunkRequest) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *PutChunkRequest) GetUpload() uint64 {
+	if x != nil {
+		return x.Upload
+	}
+	return 0
 }
 
 type PutChunkResponse struct {
@@ -579,13 +598,16 @@ const file_sublet_scheduler_v1_data_proto_rawDesc = "" +
 	"\x1esublet/scheduler/v1/data.proto\x12\x13sublet.scheduler.v1\x1a\x1fgoogle/protobuf/timestamp.proto\";\n" +
 	"\x0fHasChunkRequest\x12\x12\n" +
 	"\x04team\x18\x01 \x01(\tR\x04team\x12\x14\n" +
-	"\x05chunk\x18\x02 \x01(\tR\x05chunk\"*\n" +
+	"\x05chunk\x18\x02 \x01(\tR\x05chunk\"I\n" +
 	"\x10HasChunkResponse\x12\x16\n" +
-	"\x06stored\x18\x01 \x01(\bR\x06stored\"T\n" +
+	"\x06stored\x18\x01 \x01(\bR\x06stored\x12\x1d\n" +
+	"\n" +
+	"new_upload\x18\x02 \x01(\x06R\tnewUpload\"l\n" +
 	"\x0fPutChunkRequest\x12\x12\n" +
 	"\x04team\x18\x01 \x01(\tR\x04team\x12\x14\n" +
 	"\x05chunk\x18\x02 \x01(\tR\x05chunk\x12\x17\n" +
-	"\x04data\x18\x03 \x01(\fB\x03\x80\x01\x01R\x04data\"\x12\n" +
+	"\x04data\x18\x03 \x01(\fB\x03\x80\x01\x01R\x04data\x12\x16\n" +
+	"\x06upload\x18\x04 \x01(\x06R\x06upload\"\x12\n" +
 	"\x10PutChunkResponse\"z\n" +
 	"\x06Secret\x12\x12\n" +
 	"\x04team\x18\x01 \x01(\tR\x04team\x12\x12\n" +

@@ -13,7 +13,10 @@ Comparing those times at every revival was passed over. A leader reads the wall 
 
 **Cost.** A new leader reads the open jobs' rows once more, and at the upgrade all jobs and the tasks of abandoned ones. Each mark is one write. Only retries and cancels wait for that.
 
-**What it can't know.** If 0.4.0 abandoned the step and has since retried the job that failed, without reviving the step, the time is gone. The look at abandoned jobs is also not
-repeated if the first leader in format 3 dies during it. A leader of 0.4.0 still heeds no mark.
+**What it can't know.** If 0.4.0 abandoned the step and has since retried the job that failed, without reviving the step, the time is gone. A leader of 0.4.0 still heeds no mark.
 
 **Tests.** `TestAnotherJobsRetryRevivesNoTaskThatAnOlderLeaderCancelled`, `TestAnotherJobsRetryRevivesNoTaskWhoseCancelARestoreRepeated`.
+
+**Afterwards.** A reading of the code found that the look at abandoned jobs was not repeated if the first leader in format 3 died during it. That leader's first change had raised the format, which was the only sign
+that the look was owed. A leader now keeps format 2 until its marks are stored, so the format rises that much later. `TestACancelOfTheLastReleaseOutlastsAFirstLeaderThatDiesAtOnce` shows it on a folder that 0.4.0 wrote.
+`TestAQueueTakesUpTheNewFormatOnceNoVoterIsOlderAndKeepsIt` now waits for the look first.

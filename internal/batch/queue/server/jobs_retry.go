@@ -104,7 +104,7 @@ func (t *term) dismissUnmarked() error {
 	var tasks []queue.Task
 	t.finalJobs.Lock()
 	err := t.replica.read(func(s *store.Store) (err error) {
-		tasks, err = queue.ReadUnmarked(s, t.wasOlder)
+		tasks, err = queue.ReadUnmarked(s, t.unmarked.Load())
 		return err
 	})
 	t.finalJobs.Unlock()
@@ -120,6 +120,10 @@ func (t *term) dismissUnmarked() error {
 		default:
 			tasks = tasks[1:]
 		}
+	}
+	if len(tasks) == 0 {
+		t.unmarked.Store(false)
+		signal(t.urgent) // For the change of format.
 	}
 	return nil
 }

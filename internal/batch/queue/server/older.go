@@ -31,10 +31,13 @@ func formatToWrite(stored uint32, olderVoter func() string) uint32 {
 	return store.Format
 }
 
-// formats returns that of the stored queue, and that of its next entry.
-func (s *Scheduler) formats() (stored, next uint32) {
-	stored = s.replica.head.Load().GetFormat()
-	return stored, formatToWrite(stored, s.log.Load().OlderVoter)
+// formats returns that of the stored queue, and that of its next entry. The older one stays until dismissUnmarked is done,
+// since nothing else would tell the next leader to do that again.
+func (t *term) formats() (stored, next uint32) {
+	if stored = t.replica.head.Load().GetFormat(); t.unmarked.Load() {
+		return stored, stored
+	}
+	return stored, formatToWrite(stored, t.log.Load().OlderVoter)
 }
 
 // refuseUnknown turns away a newer client's request, which this scheduler would take for another.

@@ -52,7 +52,7 @@ type term struct {
 	revivals  chan struct{} // A job is being retried.
 	cancels   chan struct{} // The Core has cancels of final tasks to repeat.
 	finalJobs sync.Mutex    // See withFinalJobs.
-	wasOlder  bool          // The last leader may have been of 0.4.0.
+	unmarked  atomic.Bool   // The last leader may have been of 0.4.0, and its cancels are yet to be marked.
 	estimates estimates
 	keys      keys
 	unproven  atomic.Bool // The alarm that is yet to be logged is only a doubt.
@@ -85,7 +85,7 @@ func (s *Scheduler) newTerm(number uint64, core *queue.Core, head *pb.Head) (*te
 		cramped: make(chan struct{}, 1), revivals: make(chan struct{}, 1), keys: keys{claimed: map[string]chan struct{}{}},
 		cancels: make(chan struct{}, 1),
 	}
-	t.wasOlder = head.GetFormat() <= store.Format2
+	t.unmarked.Store(head.GetFormat() <= store.Format2)
 	t.ctx, t.end = context.WithCancelCause(context.Background())
 	t.ids.set(mono.Now(), time.Now(), core.NextID())
 	core.SetClock(mono.Now(), time.Now())

@@ -15,3 +15,6 @@ The same bug also cost a task a try, if the restore came sooner.
 **Cost.** None. A retry that a scheduler of 0.4.0 ran has no such mark.
 
 **Test.** `TestARestoredQueueCountsTheTriesOfATaskThatWasCancelledAndRetried`.
+
+**Why the mark stays in the id.** A restored queue has only the ledger's records, and those have no spec and no labels. A field there is kept only from the ledger's format 5 on, and only if the broker
+that took the request knows it. So beside any broker of 0.4.0 the mark would be lost, where the id reaches every release unchanged. It would also cost each such record an allocation. `docs/formats.md` has the id's form.

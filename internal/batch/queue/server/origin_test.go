@@ -2,6 +2,7 @@ package server
 
 import (
 	"os"
+	"os/exec"
 	"testing"
 
 	"sublet.example/sublet/internal/batch/queue/queuetest"
@@ -39,6 +40,47 @@ func TestABackupSinceTheLastStartThatIsWrittenOverItsFolderRaisesTheAlarm(t *tes
 	s = alone(t, ca, dir, false)
 	if s.add("", queuetest.JobSpec()(1)); !s.raisesAlarm() {
 		t.Error("there is no alarm")
+	}
+}
+
+func TestABackupThatIsWrittenOverTheFolderOfAKilledSchedulerRaisesTheAlarm(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		ca, dir := pkitest.New(t), t.TempDir()
+		s, path := alone(t, ca, dir, false), dir+"/"+originFile
+		s.add("", queuetest.JobSpec()(0))
+		backup := must(os.ReadFile(path))
+		s.add("", queuetest.JobSpec()(1))
+		must(0, os.Link(path, path+".killed")) // A kill would leave this file, which a stop replaces.
+		s.stop()
+		if must(0, os.Rename(path+".killed", path)); restored {
+			must(0, os.WriteFile(path, backup, 0o600))
+		}
+		must(0, os.Chown(path, os.Getuid(), os.Getgid())) // As a kubelet does at each mount.
+		s = alone(t, ca, dir, false)
+		if s.add("", queuetest.JobSpec()(2)); s.raisesAlarm() != restored {
+			t.Errorf("it was restored: %v, and the alarm is %v", restored, !restored)
+		}
+	}
+}
+
+func TestABackupOfTheLastReleaseThatIsWrittenOverItsFolderRaisesTheAlarm(t *testing.T) {
+	const backup = "testdata/0.4.0-abandoned"
+	ca, dir := pkitest.New(t), copyOf(t, backup)
+	alarmed := func() bool {
+		s := alone(t, ca, dir, false)
+		defer s.stop()
+		s.add("", queuetest.JobSpec()(0))
+		return s.raisesAlarm()
+	}
+	upgraded := alarmed()
+	if output, err := exec.CommandContext(t.Context(), "cp", "-R", backup+"/.", dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if restored := alarmed(); upgraded || !restored {
+		t.Errorf("the alarm after the upgrade is %v, and after a restore %v", upgraded, restored)
+	}
+	if s := alone(t, ca, dir, false); s.replica.origin.doubts(s.replica.head.Load().GetSequence()) {
+		t.Error("it counts as restored at every start")
 	}
 }
 

@@ -76,8 +76,8 @@ func (r *replica) Apply(term uint64, data []byte) (any, error) {
 		return nil, fmt.Errorf("write the queue in %s: %w", r.options.Dir, err)
 	}
 	r.head.Store(r.store.Head())
-	if r.origin.copied.Load() && e.GetChange() != nil && term == r.term() {
-		if err := r.origin.settle(r.options.path(originFile)); err != nil {
+	if change := e.GetChange(); change != nil && (change.GetUnwitnessed() || r.origin.doubts(e.GetSequence()-1)) && r.term != nil && term == r.term() {
+		if err := r.origin.settle(r.options.path(originFile), e.GetSequence()); err != nil {
 			return nil, err
 		}
 	}
@@ -215,7 +215,7 @@ func (r *replica) swap(next *store.Store) (err error) {
 func (r *replica) close() error {
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	r.origin.leave(r.options.path(originFile))
+	r.origin.leave(r.options.path(originFile), r.head.Load().GetSequence())
 	return r.swap(nil)
 }
 

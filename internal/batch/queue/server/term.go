@@ -64,6 +64,7 @@ type term struct {
 	sequence uint64     // Of the last change.
 	born     mono.Time  // The queue's age is the time since.
 	savedAt  mono.Time  // Zero before the term's first change.
+	changed  bool       // Tasks or jobs have, since the last change that was marked as unwitnessed.
 	surge    surge
 	resume   func() // Nil unless collection is put off.
 
@@ -90,7 +91,7 @@ func (s *Scheduler) newTerm(number uint64, core *queue.Core, head *pb.Head) (*te
 	t.ids.set(mono.Now(), time.Now(), core.NextID())
 	core.SetClock(mono.Now(), time.Now())
 	core.Lead(mono.Now(), t.born, head.GetSequence())
-	if s.replica.origin.copied.Load() {
+	if s.replica.origin.doubts(head.GetSequence()) {
 		core.RaiseAlarm(mono.Now())
 		s.options.Logger.Error("the queue goes on from a copy of its folder: any task that was submitted since the copy was made is lost", "dir", s.options.Dir)
 	}
@@ -250,7 +251,7 @@ func (t *term) keepSaving(ctx context.Context) error {
 	defer tick.Stop()
 	defer t.putOffCollection(false)
 	last := queue.Changes{Mark: t.from}
-	err := t.commit(ctx, last) // The first change has no specs of its own, since it drops those that came ahead of it.
+	err := t.commit(ctx, last, false) // The first change has no specs of its own, since it drops those that came ahead of it.
 	for ; err == nil; err = t.saveOnce(ctx, &last) {
 		select {
 		case <-t.ctx.Done():
@@ -265,10 +266,11 @@ func (t *term) keepSaving(ctx context.Context) error {
 func (t *term) saveOnce(ctx context.Context, last *queue.Changes) (err error) {
 	var changes queue.Changes
 	var saved chan struct{}
-	var surging, awaited bool
+	var surging, awaited, inTouch bool
 	var limit int64
-	t.client.Do(func(now mono.Time, _ *session.Core) {
+	t.client.Do(func(now mono.Time, link *session.Core) {
 		t.core.SetClock(now, time.Now())
+		inTouch = link.InTouch(now)
 		if t.core.Advance(now) {
 			signal(t.urgent)
 		}
@@ -278,9 +280,12 @@ func (t *term) saveOnce(ctx context.Context, last *queue.Changes) (err error) {
 	})
 	gctune.Limit(limit)
 	t.putOffCollection(surging)
+	t.changed = t.changed || len(changes.Tasks)+len(changes.Jobs) > 0
+	unwitnessed := t.changed && !inTouch // It takes a while to see that no broker answers, so this covers earlier changes too.
+	t.changed = t.changed && inTouch
 	switch stored, next := t.formats(); {
-	case !changes.Empty() || stored != next || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
-		err = t.commit(ctx, changes)
+	case !changes.Empty() || unwitnessed || stored != next || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
+		err = t.commit(ctx, changes, unwitnessed)
 	case awaited && !t.options.alone():
 		if err = t.log.Load().Barrier(ctx); err == nil && !t.leads() {
 			err = raftlog.ErrNotLeader
@@ -312,7 +317,7 @@ func (t *term) saveOnce(ctx context.Context, last *queue.Changes) (err error) {
 }
 
 // commit sends the specs and the output ahead, side by side, and then the change that makes their tasks exist.
-func (t *term) commit(ctx context.Context, changes queue.Changes) error {
+func (t *term) commit(ctx context.Context, changes queue.Changes, unwitnessed bool) error {
 	runs := store.Split(slices.Concat(changes.Added, changes.Parts), queue.Added.Size)
 	var last []queue.Added
 	if len(runs) == 1 {
@@ -330,7 +335,7 @@ func (t *term) commit(ctx context.Context, changes queue.Changes) error {
 	if err := errors.Join(err, ahead.Wait()); err != nil {
 		return err
 	}
-	change.First = t.savedAt == 0
+	change.First, change.Unwitnessed = t.savedAt == 0, unwitnessed
 	if err := t.propose(ctx, last, &pb.Entry{Change: change}); err != nil {
 		return err
 	}

@@ -636,7 +636,9 @@ type Change struct {
 	// Final tasks whose checkpoints are now gone from the store.
 	DeletedCheckpoints []uint64 `protobuf:"varint,40,rep,packed,name=deleted_checkpoints,json=deletedCheckpoints,proto3" json:"deleted_checkpoints,omitempty"`
 	// Set now and then. It replaces the last.
-	RecentUse     *RecentUse `protobuf:"bytes,45,opt,name=recent_use,json=recentUse,proto3" json:"recent_use,omitempty"`
+	RecentUse *RecentUse `protobuf:"bytes,45,opt,name=recent_use,json=recentUse,proto3" json:"recent_use,omitempty"`
+	// No broker answered, so the ledger may never learn of this change or of those just before it.
+	Unwitnessed   bool `protobuf:"varint,76,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +762,13 @@ func (x *Change) GetRecentUse() *RecentUse {
 		return x.RecentUse
 	}
 	return nil
+}
+
+func (x *Change) GetUnwitnessed() bool {
+	if x != nil {
+		return x.Unwitnessed
+	}
+	return false
 }
 
 // The part of the pool that each team has lately held, as a moving average.
@@ -2126,7 +2135,7 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"restOnNode\".\n" +
 	"\bAddition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04spec\x18\x02 \x01(\fR\x04spec\"\x9a\x05\n" +
+	"\x04spec\x18\x02 \x01(\fR\x04spec\"\xbc\x05\n" +
 	"\x06Change\x129\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1d.sublet.scheduler.v1.ProgressR\bprogress\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12/\n" +
@@ -2141,7 +2150,8 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\fperiod_usage\x18= \x03(\v2\x1d.sublet.scheduler.v1.UsageRowR\vperiodUsage\x12/\n" +
 	"\x13deleted_checkpoints\x18( \x03(\x04R\x12deletedCheckpoints\x12=\n" +
 	"\n" +
-	"recent_use\x18- \x01(\v2\x1e.sublet.scheduler.v1.RecentUseR\trecentUse\"\x8b\x01\n" +
+	"recent_use\x18- \x01(\v2\x1e.sublet.scheduler.v1.RecentUseR\trecentUse\x12 \n" +
+	"\vunwitnessed\x18L \x01(\bR\vunwitnessed\"\x8b\x01\n" +
 	"\tRecentUse\x12C\n" +
 	"\aby_team\x18\x01 \x03(\v2*.sublet.scheduler.v1.RecentUse.ByTeamEntryR\x06byTeam\x1a9\n" +
 	"\vByTeamEntry\x12\x10\n" +

@@ -48,7 +48,7 @@ func (c *Core) countEnd(now mono.Time, t *task, e ending) {
 	if !e.ranAgain {
 		c.heedCancel(t, r)
 	}
-	if t.phase == collecting {
+	if c.heedWholeStop(now, t, e); t.phase == collecting {
 		c.endStray(now, t, r)
 		return
 	}

@@ -59,6 +59,9 @@ type group struct {
 	// blockers is the containers that outlasted its patience. Some may never end, so it keeps no room that it needs theirs for.
 	blockers map[*task]container.ID
 	dirty    bool
+	// stopped has the members whose containers have been stopped with no reason, one after another from stoppedAt on. See heedWholeStop.
+	stopped   map[TaskID]bool
+	stoppedAt time.Time
 	blame
 }
 

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"slices"
+	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/mono"
@@ -9,6 +10,7 @@ import (
 
 // The ledger keeps the reason of each stop, so a queue that lacks a cancel learns of it there, and takes no stop of its
 // own for one. A stop with no reason is read as 0.4.0 reads it: as a restart in a group, and as a cancel elsewhere.
+// But see heedWholeStop.
 
 type stop struct {
 	id  container.ID
@@ -55,6 +57,30 @@ func (c *Core) heedCancel(t *task, r *container.Record) {
 	if r.StopReason == container.StopJob && t.job.Listed {
 		c.heedJobCancel(t.job)
 	}
+}
+
+// heedWholeStop takes each end that has yet to count, and cancels a group whose members were all stopped together with no reason.
+// That was no restart: a restart is for a member that lacks a container, and the next one follows another kind of end, or mendWithin.
+// A step is left out, since a restored queue stops the whole of one that is early.
+func (c *Core) heedWholeStop(now mono.Time, t *task, e ending) {
+	g := t.job.group
+	if g == nil {
+		return
+	}
+	if e.End.Reason != container.Stopped || e.StopReason != 0 || e.EndedAt == 0 || e.ranAgain || t.cancelling || len(t.job.row.GetAwaited()) > 0 {
+		g.stopped = nil
+		return
+	}
+	endedAt := time.Unix(e.EndedAt, 0)
+	if g.stopped == nil || endedAt.Sub(g.stoppedAt).Abs() >= mendWithin/2 { // The rest allows for the ledger's clock.
+		g.stopped, g.stoppedAt = map[TaskID]bool{}, endedAt
+	}
+	if g.stopped[t.id] = true; len(g.stopped) < int(t.job.row.GetJob().GetTasks()) {
+		return
+	}
+	g.stopped, t.dismissed = nil, true
+	c.markCancelling(t)
+	c.eachTaskOf(t.job, func(member *task) { c.Cancel(now, member.id) })
 }
 
 func (c *Core) heedJobCancel(j *job) {

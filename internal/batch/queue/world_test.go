@@ -182,6 +182,7 @@ func (w *world) running() (ids []container.ID) {
 func (w *world) end(id container.ID, reason container.Reason, code int32) {
 	r := w.records[id]
 	r.State, r.Stopping, r.End = container.Ended, false, container.End{Reason: reason, ExitCode: code}
+	r.EndedAt = time.UnixMicro(int64(w.wall(w.now))).Unix()
 	w.ends = append(w.ends, *r)
 }
 

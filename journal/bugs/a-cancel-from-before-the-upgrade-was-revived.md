@@ -20,3 +20,5 @@ Comparing those times at every revival was passed over. A leader reads the wall 
 **Afterwards.** A reading of the code found that the look at abandoned jobs was not repeated if the first leader in format 3 died during it. That leader's first change had raised the format, which was the only sign
 that the look was owed. A leader now keeps format 2 until its marks are stored, so the format rises that much later. `TestACancelOfTheLastReleaseOutlastsAFirstLeaderThatDiesAtOnce` shows it on a folder that 0.4.0 wrote.
 `TestAQueueTakesUpTheNewFormatOnceNoVoterIsOlderAndKeepsIt` now waits for the look first.
+
+That new test failed once in 20 runs, and showed a second way: a retry that came at the very start of a term could go before the look, and erase the time that it needs. A retry now waits for the marks.

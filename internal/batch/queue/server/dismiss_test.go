@@ -36,12 +36,19 @@ func TestACancelOfTheLastReleaseOutlastsAFirstLeaderThatDiesAtOnce(t *testing.T)
 		context.AfterFunc(first.ctx, first.finalJobs.Unlock)
 	})
 	s.add("", queuetest.JobSpec()(0))
-	s.stop()
-
-	s = alone(t, ca, dir, false)
 	jobs := must(s.ListJobs(t.Context(), anyone, new(pb.ListJobsRequest))).GetJobs()
 	step := jobs[slices.IndexFunc(jobs, func(m *pb.Job) bool { return m.GetCancelledBy() != 0 })]
-	must(s.RetryJob(t.Context(), anyone, &pb.RetryJobRequest{Id: step.GetCancelledBy()}))
+	s.stop()
+
+	retried := make(chan error)
+	s = alone(t, ca, dir, false, func(s *Scheduler) {
+		go func() {
+			_, err := s.RetryJob(t.Context(), anyone, &pb.RetryJobRequest{Id: step.GetCancelledBy()})
+			retried <- err
+		}()
+		time.Sleep(50 * time.Millisecond) // So that the retry is likely to be the first thing in the term.
+	})
+	must(0, <-retried)
 	if job := must(s.GetJob(t.Context(), anyone, queue.TaskID(step.GetId()))); job.GetCancelled() != 1 || job.GetQueued() != 1 {
 		t.Errorf("%v", job)
 	}

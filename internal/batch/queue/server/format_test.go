@@ -3,7 +3,6 @@ package server
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/klauspost/compress/zstd"
@@ -33,9 +32,7 @@ func TestAQueueTakesUpTheNewFormatOnceNoVoterIsOlderAndKeepsIt(t *testing.T) {
 		t.Errorf("beside an older voter it writes %d before the change, and %d after", before, after)
 	}
 	s := alone(t, pkitest.New(t), copyOf(t, "testdata/0.3.0"), false)
-	for s.term.Load().unmarked.Load() {
-		time.Sleep(time.Millisecond)
-	}
+	<-s.term.Load().marked
 	s.add("", queuetest.JobSpec()(0))
 	if format := s.replica.head.Load().GetFormat(); format <= store.Format2 {
 		t.Errorf("its database and its snapshots have format %d, which older releases open", format)

@@ -40,6 +40,9 @@ func (s *Scheduler) RetryJob(ctx context.Context, who pki.Identity, m *pb.RetryJ
 	if name := s.voterOf030(); name != "" {
 		return nil, fmt.Errorf("a retry %w: upgrade %s first", errNeedsUpgrade, name)
 	}
+	if err := t.await(ctx, t.marked); err != nil { // A retry erases the time by which those tasks are known.
+		return nil, err
+	}
 	id := queue.TaskID(m.GetId())
 	err = t.withStoredJob(ctx, who, m, func(_ mono.Time, stored *queue.StoredJob) error { return t.core.RetryJob(stored, m, scopeOf(who)) })
 	signal(t.revivals)
@@ -104,7 +107,7 @@ func (t *term) dismissUnmarked() error {
 	var tasks []queue.Task
 	t.finalJobs.Lock()
 	err := t.replica.read(func(s *store.Store) (err error) {
-		tasks, err = queue.ReadUnmarked(s, t.unmarked.Load())
+		tasks, err = queue.ReadUnmarked(s, t.wasOlder)
 		return err
 	})
 	t.finalJobs.Unlock()
@@ -122,7 +125,7 @@ func (t *term) dismissUnmarked() error {
 		}
 	}
 	if len(tasks) == 0 {
-		t.unmarked.Store(false)
+		close(t.marked)
 		signal(t.urgent) // For the change of format.
 	}
 	return nil

@@ -34,10 +34,13 @@ func formatToWrite(stored uint32, olderVoter func() string) uint32 {
 // formats returns that of the stored queue, and that of its next entry. The older one stays until dismissUnmarked is done,
 // since nothing else would tell the next leader to do that again.
 func (t *term) formats() (stored, next uint32) {
-	if stored = t.replica.head.Load().GetFormat(); t.unmarked.Load() {
+	stored = t.replica.head.Load().GetFormat()
+	select {
+	case <-t.marked:
+		return stored, formatToWrite(stored, t.log.Load().OlderVoter)
+	default:
 		return stored, stored
 	}
-	return stored, formatToWrite(stored, t.log.Load().OlderVoter)
 }
 
 // refuseUnknown turns away a newer client's request, which this scheduler would take for another.

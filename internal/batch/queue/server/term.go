@@ -52,7 +52,8 @@ type term struct {
 	revivals  chan struct{} // A job is being retried.
 	cancels   chan struct{} // The Core has cancels of final tasks to repeat.
 	finalJobs sync.Mutex    // See withFinalJobs.
-	unmarked  atomic.Bool   // The last leader may have been of 0.4.0, and its cancels are yet to be marked.
+	wasOlder  bool          // The last leader may have been of 0.4.0.
+	marked    chan struct{} // Closed once dismissUnmarked is done.
 	estimates estimates
 	keys      keys
 	unproven  atomic.Bool // The alarm that is yet to be logged is only a doubt.
@@ -84,9 +85,9 @@ func (s *Scheduler) newTerm(number uint64, core *queue.Core, head *pb.Head) (*te
 		born:   mono.Now().Add(-time.Duration(head.GetProgress().GetAgeMicros()) * time.Microsecond),
 		urgent: make(chan struct{}, 1), hungry: make(chan struct{}, 1), nextSave: make(chan struct{}), waiters: waiters{},
 		cramped: make(chan struct{}, 1), revivals: make(chan struct{}, 1), keys: keys{claimed: map[string]chan struct{}{}},
-		cancels: make(chan struct{}, 1),
+		cancels: make(chan struct{}, 1), marked: make(chan struct{}),
 	}
-	t.unmarked.Store(head.GetFormat() <= store.Format2)
+	t.wasOlder = head.GetFormat() <= store.Format2
 	t.ctx, t.end = context.WithCancelCause(context.Background())
 	t.ids.set(mono.Now(), time.Now(), core.NextID())
 	core.SetClock(mono.Now(), time.Now())

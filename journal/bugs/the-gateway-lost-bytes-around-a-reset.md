@@ -35,4 +35,8 @@ This is the known issue `write-after-a-reset-succeeds`. Only a reset makes a tas
 So only the exit can be failed. I tried that for every upload that fails with bytes in hand. It caught three of the four stories, and failed `TestTheExitOfAWriterThatTookItsWholeReplyStands` on both paths.
 A last row and a TLS client's goodbye, whose error nobody heeds, are the same on the wire. Such a client would end as `node_fault` at every attempt, [as others once did](gateway-fixes-ran-tasks-again.md).
 
+It is a real difference from the node. A server there sent a reply and reset, and its client then wrote a row and read. The write failed for every size of reply, and no more than 127 kB could be read.
+In a task, with either path, that was so up to 100 kB. From 200 kB on the write succeeded, and the whole reply came before the reset.
+A reset at once would match the node for the task. But the server has seen those bytes acknowledged, and [that loss](a-reset-overtook-a-reply.md) was worse. No packet ends only the sending half of a socket.
+
 `TestAWriteAfterItsServersResetFailsOrFailsItsTask` is expected to fail.

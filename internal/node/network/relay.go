@@ -44,7 +44,7 @@ type relay struct {
 	allowance allowance
 	udpFlows  udpFlows
 	entrances []*entrance
-	muted     sync.Map // That *atomic.Bool of each stackConn, by its socket.
+	filters   sync.Map // The *filter of each stackConn, by its socket.
 
 	stacked sync.Once    // Guards the rest.
 	stack   *stack.Stack // Nil until it is needed.
@@ -81,7 +81,7 @@ func (r *relay) deliver(packet []byte) {
 		protocol = ipv6.ProtocolNumber
 	}
 	if s, segment := parseSegment(packet); segment != nil {
-		if r.noteAnswer(s, segment); r.mutes(s, segment) {
+		if r.noteAnswer(s, segment); r.drops(s, segment) {
 			return
 		}
 	}
@@ -116,7 +116,10 @@ func (r *relay) makeStack() {
 func (r *relay) WriteNotify() {
 	if p := r.link.Read(); p != nil {
 		if p.TransportProtocolNumber == tcp.ProtocolNumber {
-			r.flows.acknowledge(p.Network(), header.TCP(p.TransportHeader().Slice()))
+			segment := header.TCP(p.TransportHeader().Slice())
+			if r.flows.acknowledge(p.Network(), segment); segment.Flags().Contains(header.TCPFlagSyn) {
+				askForSmallSegments(p.Network(), segment)
+			}
 		}
 		view := p.ToView()
 		_, _ = r.tun.Write(view.AsSlice()) // As on any network, a packet may be lost.

@@ -152,7 +152,7 @@ type vethConn struct{ kernelEnd }
 func (c vethConn) upload(f *flow, to *egress.Writer) (int64, error) {
 	return splice(f.outer, c.conn, f.buffers, func(bytes int, write egress.WriteFunc) (int, error) {
 		f.take(bytes)
-		return to.Send(bytes, write)
+		return f.doubt.send(f.outer, c, func() (int, error) { return to.Send(bytes, write) })
 	})
 }
 
@@ -162,6 +162,7 @@ func (c vethConn) download(f *flow) error {
 		return f.handOver(func() (int, error) { return write(bytes) })
 	})
 	if err == nil {
+		f.doubt.raise(f.outer, c)
 		_ = c.conn.CloseWrite() // If it was reset, the upload says so.
 	}
 	return err
@@ -180,7 +181,7 @@ func (c vethConn) wasReset() bool {
 
 func (c vethConn) delivered(bool) bool {
 	info, err := egress.Info(c.conn)
-	return err == nil && info.Unacked == 0 && info.Notsent_bytes == 0
+	return err == nil && allTaken(info)
 }
 
 func (c vethConn) progress(*flow) uint64 {

@@ -16,7 +16,7 @@ With three containers that each stall 1,000 downloads, a real gateway's sockets 
 
 **Cost.** Such a container runs again. With `network: tun`, about 500 stalled uploads of one container are enough. The looks take up to a tenth of the gateway's time.
 
-**Still open.** A container with up to 64 stalled connections is never reset, since a squeezed task has as many. Some dozens of those can still fill the gateway. UDP is not counted.
+**Still open.** A container with up to 64 stalled connections is never reset, since a squeezed task has as many. Some dozens of those can still fill the gateway. [Datagrams](waiting-datagrams-filled-the-gateway.md) came later.
 
 **Tests.** `TestStalledContainersLeaveRoomInTheirGateway` used to add up the bounds, and now runs the gauge. `TestSeveralContainersStalledConnectionsLeaveTheGatewayToOthers` is on a kernel, with `SUBLET_TEST_STALLS`.
 

@@ -29,6 +29,8 @@ const (
 // allowance is what one container's connections have taken of bufferAllowance.
 type allowance struct {
 	taken atomic.Int64
+	// datagrams is the memory of those that wait, which has its own bound.
+	datagrams atomic.Int64
 	// frozen says that the gateway is short of memory, so that nothing more may be taken.
 	frozen atomic.Bool
 	gauge  *gauge // Nil outside a gateway.

@@ -95,12 +95,12 @@ func (g *gauge) look() bool {
 	for key := range g.relays.Range {
 		h := &hoard{relay: key.(*relay)}
 		h.open = h.allowance.connections()
-		hoards, most = append(hoards, h), most+int(h.allowance.taken.Load())+len(h.open)*2*window
+		hoards, most = append(hoards, h), most+int(h.allowance.taken.Load()+h.allowance.datagrams.Load())+len(h.open)*2*window
 	}
 	for _, h := range hoards {
 		if most > tightAt {
 			h.measure()
-			held += h.bytes
+			held += h.bytes + int(h.allowance.datagrams.Load())
 		}
 	}
 	slices.SortFunc(hoards, func(a, b *hoard) int { return cmp.Compare(b.stalled, a.stalled) })

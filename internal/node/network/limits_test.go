@@ -80,6 +80,7 @@ func TestAScanOfTheNodesOwnLinkWaitsForRoomAmongItsNeighbours(t *testing.T) {
 		if err := addEmptyLink(); err != nil {
 			return err
 		}
+		lastLimits.Store(nil) // An earlier test may have read those of the machine's own namespace.
 		d := newDialer(reach{}, newBudget())
 		for at := netip.MustParseAddr("10.8.0.0"); d.budget.neighbours.try(at, limits().neighbours-1); {
 			at = at.Next()

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 	"gvisor.dev/gvisor/pkg/waiter"
@@ -76,22 +75,16 @@ func (r *relay) associate(request *udp.ForwarderRequest) bool {
 		_, _ = timer.Stop(), inner.Close()
 		r.udpFlows.remove(flow)
 	})
+	sent := newBacklog(ctx, &r.allowance, endpoint, &queue)
 	var unanswered atomic.Int32
-	passOne := func(dst, src net.Conn, queries int32) error {
-		datagram := packets.Get().(*[1 << 16]byte)
-		defer packets.Put(datagram)
-		n, err := src.Read(datagram[:])
-		if err != nil {
-			return err
-		}
+	passOne := func(dst net.Conn, datagram []byte, queries int32) {
 		r.udpFlows.touch(flow)
 		if answered := unanswered.Add(queries) == 0; answered && to.Port() == dnsPort { // Each look-up takes a new port.
 			timer.Reset(answeredIdle)
 		} else {
 			timer.Reset(idle)
 		}
-		_, _ = dst.Write(datagram[:n])
-		return nil
+		_, _ = dst.Write(datagram)
 	}
 	go func() { // It may have to wait for the node's limits.
 		outer, err := r.dialer.dialBy(ctx, "udp", way)
@@ -104,13 +97,18 @@ func (r *relay) associate(request *udp.ForwarderRequest) bool {
 		go func() {
 			defer end()
 			for awaitSocket(socket) {
-				if passOne(inner, outer, -1) != nil {
+				datagram := packets.Get().(*[1 << 16]byte)
+				n, err := outer.Read(datagram[:])
+				if err == nil {
+					passOne(inner, datagram[:n], -1)
+				}
+				if packets.Put(datagram); err != nil {
 					return
 				}
 			}
 		}()
-		defer end()
-		for awaitEndpoint(ctx, endpoint, &queue) && passOne(outer, inner, 1) == nil {
+		for datagram, ok := sent.next(ctx); ok; datagram, ok = sent.next(ctx) {
+			passOne(outer, datagram, 1)
 			egress.AwaitDatagrams(socket)
 		}
 	}()
@@ -124,20 +122,4 @@ func awaitSocket(conn *net.UDPConn) bool {
 		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
 		return ready > 0 || err != nil
 	}) == nil
-}
-
-// awaitEndpoint is awaitSocket for the stack's side.
-func awaitEndpoint(ctx context.Context, endpoint tcpip.Endpoint, events *waiter.Queue) bool {
-	entry, readable := waiter.NewChannelEntry(waiter.ReadableEvents)
-	events.EventRegister(&entry)
-	defer events.EventUnregister(&entry)
-	if endpoint.Readiness(waiter.ReadableEvents) != 0 {
-		return true
-	}
-	select {
-	case <-readable:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

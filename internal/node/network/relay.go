@@ -19,6 +19,8 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/stack"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+
+	"sublet.example/sublet/internal/base/recent"
 )
 
 // The bounds on one container.
@@ -44,7 +46,8 @@ type relay struct {
 	allowance allowance
 	udpFlows  udpFlows
 	entrances []*entrance
-	filters   sync.Map // The *filter of each stackConn, by its socket.
+	filters   sync.Map                   // The *filter of each stackConn, by its socket.
+	syns      recent.Map[socket, uint32] // The sequence number of each, which the stack does not tell.
 
 	stacked sync.Once    // Guards the rest.
 	stack   *stack.Stack // Nil until it is needed.
@@ -83,6 +86,9 @@ func (r *relay) deliver(packet []byte) {
 	if s, segment := parseSegment(packet); segment != nil {
 		if r.noteAnswer(s, segment); r.drops(s, segment) {
 			return
+		}
+		if segment.Flags()&(header.TCPFlagSyn|header.TCPFlagAck) == header.TCPFlagSyn {
+			r.syns.Store(s, segment.SequenceNumber())
 		}
 	}
 	r.stacked.Do(r.makeStack)

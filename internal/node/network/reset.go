@@ -131,18 +131,24 @@ func parseSegment(packet []byte) (s socket, _ header.TCP) {
 
 // segment returns an empty one from the socket's far end.
 func (s socket) segment(flags header.TCPFlags, sequence, ack uint32) []byte {
-	const size, hops = header.TCPMinimumSize, 64
+	const size = header.TCPMinimumSize
 	from, to := tcpip.AddrFromSlice(s.far.Addr().AsSlice()), tcpip.AddrFromSlice(s.own.Addr().AsSlice())
 	segment := make(header.TCP, size)
 	segment.Encode(&header.TCPFields{SrcPort: s.far.Port(), DstPort: s.own.Port(), SeqNum: sequence, AckNum: ack, DataOffset: size, Flags: flags})
 	segment.SetChecksum(^segment.CalculateChecksum(header.PseudoHeaderChecksum(header.TCPProtocolNumber, from, to, size)))
-	if s.own.Addr().Is6() {
+	return ipPacket(from, to, header.TCPProtocolNumber, segment)
+}
+
+func ipPacket(from, to tcpip.Address, protocol tcpip.TransportProtocolNumber, payload []byte) []byte {
+	const hops = 64
+	size := uint16(len(payload))
+	if to.Len() == header.IPv6AddressSize {
 		ip := make(header.IPv6, header.IPv6MinimumSize)
-		ip.Encode(&header.IPv6Fields{PayloadLength: size, TransportProtocol: header.TCPProtocolNumber, HopLimit: hops, SrcAddr: from, DstAddr: to})
-		return slices.Concat[[]byte](ip, segment)
+		ip.Encode(&header.IPv6Fields{PayloadLength: size, TransportProtocol: protocol, HopLimit: hops, SrcAddr: from, DstAddr: to})
+		return slices.Concat(ip, payload)
 	}
 	ip := make(header.IPv4, header.IPv4MinimumSize)
-	ip.Encode(&header.IPv4Fields{TotalLength: header.IPv4MinimumSize + size, TTL: hops, Protocol: uint8(header.TCPProtocolNumber), SrcAddr: from, DstAddr: to})
+	ip.Encode(&header.IPv4Fields{TotalLength: header.IPv4MinimumSize + size, TTL: hops, Protocol: uint8(protocol), SrcAddr: from, DstAddr: to})
 	ip.SetChecksum(^ip.CalculateChecksum())
-	return slices.Concat[[]byte](ip, segment)
+	return slices.Concat(ip, payload)
 }

@@ -22,12 +22,16 @@ import (
 
 // stackCall is a [call] that came by the tun device.
 type stackCall struct {
-	relay   *relay
-	request *tcp.ForwarderRequest
+	relay    *relay
+	request  *tcp.ForwarderRequest
+	sequence uint32
 }
 
 func (r *relay) takeRequest(request *tcp.ForwarderRequest) {
-	r.connect(callID{socket: socketOf(request.ID())}, stackCall{r, request})
+	s := socketOf(request.ID())
+	sequence, _ := r.syns.Load(s) // If that is wrong, the container ignores what quotes it, and calls again.
+	r.syns.Delete(s)
+	r.connect(callID{socket: s}, stackCall{r, request, sequence})
 }
 
 func (c stackCall) answer(context.Context) (innerConn, error) {
@@ -40,7 +44,12 @@ func (c stackCall) answer(context.Context) (innerConn, error) {
 	return c.relay.newStackConn(s, queue, endpoint), nil
 }
 
-func (c stackCall) decline(reset bool) { c.request.Complete(reset) }
+func (c stackCall) decline(how refusal) {
+	s := socketOf(c.request.ID())
+	if c.request.Complete(how == byReset); how != byReset {
+		c.relay.refuse(s, c.sequence, how)
+	}
+}
 
 // dialByStack connects to the container from the socket's far address. Package gonet would do that too, but hides the endpoint.
 func (r *relay) dialByStack(ctx context.Context, s socket) (innerConn, error) {

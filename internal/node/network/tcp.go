@@ -23,8 +23,8 @@ var pacer egress.Pacer
 // call is a container's SYN.
 type call interface {
 	answer(ctx context.Context) (innerConn, error)
-	// decline refuses it with a reset, or else ignores it. It may follow answer only if that failed.
-	decline(reset bool)
+	// decline may follow answer only if that failed.
+	decline(how refusal)
 }
 
 // callID tells a call from the repeats of its SYN. The stack does that itself, and gives no sequence number.
@@ -140,13 +140,13 @@ func (r *relay) connect(id callID, c call) {
 	defer cancel()
 	own := &seat{id: id, evict: cancel}
 	if err := r.seats.take(own); err != nil {
-		c.decline(errors.Is(err, errNoSeat))
+		c.decline(refusalFor(ctx, err))
 		return
 	}
 	defer r.seats.leave(own)
 	conn, err := r.dialer.dial(ctx, "tcp", id.far)
 	if err != nil {
-		c.decline(ctx.Err() == nil)
+		c.decline(refusalFor(ctx, err))
 		return
 	}
 	answered := r.pass(ctx, own, conn.(*net.TCPConn), func(ctx context.Context) (innerConn, error) {
@@ -156,7 +156,7 @@ func (r *relay) connect(id callID, c call) {
 		return c.answer(ctx)
 	})
 	if !answered {
-		c.decline(ctx.Err() == nil)
+		c.decline(refusalFor(ctx, unix.ECONNREFUSED))
 	}
 }
 

@@ -103,11 +103,7 @@ func (c vethCall) answer(ctx context.Context) (innerConn, error) {
 	return c.relay.hub.dial(ctx, c.relay.veth, c.socket)
 }
 
-func (c vethCall) decline(reset bool) {
-	if reset {
-		_, _ = c.relay.tun.Write(c.socket.segment(header.TCPFlagRst|header.TCPFlagAck, 0, c.sequence+1)) // If it is lost, the SYN comes again.
-	}
-}
+func (c vethCall) decline(how refusal) { c.relay.refuse(c.socket, c.sequence, how) }
 
 // dial connects to the container behind a link, from the socket's far address.
 func (h *hubSide) dial(ctx context.Context, link int, s socket) (innerConn, error) {

@@ -19,3 +19,7 @@ The first try dropped the container's probes with a socket filter. That passed i
 The independent test of the fix sent 1 MB after a cut that keep-alives had outlasted, and closed. The server got 120 kB, and the task succeeded. After a cut the gateway probes the task's end.
 Once the task's kernel had forgotten its closed socket, a probe drew a reset, which passed for the task's own abort. A connection that has been probed so is now never taken for abandoned.
 `TestAnUploadAfterACutThatKeepAlivesOutlastedArrivesWhole` shows it.
+
+## A task's user timeout
+
+This is the known issue `user-timeout-ends-at-the-gateway`. No fix was built. That option sends nothing, so the gateway can't learn it. The task's own timer runs only for bytes that are not acknowledged, and the hub's kernel acknowledges each as it comes.

@@ -25,3 +25,11 @@ With three containers that each stall 1,000 downloads, a real gateway's sockets 
 The independent test of this fix had six tasks each leave 200 downloads unread for 4 s. Two were reset, and ran again, though 0.4.0 finished all.
 With a bound of 384 MiB none was reset in three runs. But the kernel's test above then failed on both paths, and on `tun` the gateway held 476 of its 512 MiB. So the bound stays, and the bug is open.
 `TestStalledConnectionsThatFitInTheGatewayAreNotReset` is expected to fail.
+
+## Many containers that each stall a few
+
+This is the known issue `many-stallers-fill-a-gateway`. On a real kernel with cgroup v1, 48 containers each left 64 downloads unread. The gateway's sockets reached their own cap of 256 MiB at 16 containers, or 24 with `tun`.
+It held 361 and 453 MiB at the end, and did not die. All 48 finished, and another task made 108 connections in under 5 s. On cgroup v2 sockets have no cap of their own, and that was not measured.
+
+I tried resetting any container that has a stalled connection, most first, while the gauge is past 320 MiB. With 32 containers, three that would have finished ran again, and the sockets stayed at their cap on both paths.
+A bound below that cap would reset from about the ninth container on. So the try was taken out.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -116,6 +117,7 @@ type cluster struct {
 	answers map[container.ID]link.Answer
 	ends    map[container.ID][]container.End // Each time it was reported.
 	chunks  chan *link.LogChunk
+	logTag  uint64 // Of the queries whose answers are awaited.
 }
 
 func newCluster(t testing.TB, cpus int, flags ...string) *cluster {
@@ -142,6 +144,10 @@ func newClusterOn(t testing.TB, node *linuxtest.Node, flags ...string) *cluster 
 	}, flags...)
 	t.Cleanup(func() {
 		_ = listener.Close()
+		if t.Failed() && c.agent != nil { // It shows its goroutines.
+			_ = c.agent.Process.Signal(syscall.SIGCONT)
+			c.stop(syscall.SIGQUIT)
+		}
 		c.stop(syscall.SIGKILL)
 	})
 	return c
@@ -188,7 +194,9 @@ func (c *cluster) receive(conn *wire.Conn, m wire.Message) {
 		c.conn, c.hello, c.epoch, c.terms = conn, m.Hello, c.epoch+1, link.Terms{}
 		conn.Send(wire.Message{Welcome: &link.Welcome{Cluster: 1, Epoch: c.epoch, Pool: "test"}})
 	case m.LogChunk != nil:
-		c.chunks <- m.LogChunk
+		if m.LogChunk.Tag == c.logTag && len(c.chunks) == 0 { // Any other is late, and would hold the lock for ever.
+			c.chunks <- m.LogChunk
+		}
 	case m.Report != nil && conn == c.conn:
 		r, order := m.Report, &link.Order{}
 		if r.Whole {
@@ -262,10 +270,21 @@ func (c *cluster) load(id container.ID, memory grant.Bytes, steps ...string) {
 	c.hear(id, "ready")
 }
 
+// awaitChunks drops the answers to queries with any other tag.
+func (c *cluster) awaitChunks(tag uint64) {
+	c.with(func() {
+		if c.logTag = tag; len(c.chunks) > 0 {
+			<-c.chunks
+		}
+	})
+}
+
 func (c *cluster) hear(id container.ID, text string) (said string) {
 	c.t.Helper()
+	c.awaitChunks(rand.Uint64() | 1)
+	defer c.awaitChunks(0)
 	linuxtest.Patiently(c.t, string(id)+" says "+text, func() bool {
-		c.with(func() { c.conn.Send(wire.Message{LogQuery: &link.LogQuery{ID: id}}) })
+		c.with(func() { c.conn.Send(wire.Message{LogQuery: &link.LogQuery{Tag: c.logTag, ID: id}}) })
 		select {
 		case chunk := <-c.chunks:
 			said = string(chunk.Data)

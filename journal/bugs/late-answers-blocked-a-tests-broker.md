@@ -10,4 +10,4 @@ In that test the next step that needs the lock is the wait for the end. One late
 **Shown by** sending three more queries in a changed build. The old stand-in then blocked, also in the wait for the end, and the new one did not.
 
 **Not proved.** That this was the failure, whose output is lost. It would have hung the test, where the record says that it gave up after a minute. Reading the way from the keeper's kill to the agent's report showed no way to lose an end.
-Of about 100 more runs on overloaded cores, none lost one. Eight failed earlier, as their memory did not turn huge within a minute, with some 70 busy processes on 2 cores.
+Of about 100 more runs on overloaded cores, none lost one. Eight failed earlier, as their memory did not turn huge within a minute, with about 20 busy processes and as many other tests on 2 cores.

@@ -6,6 +6,7 @@
 - [The restart of a busy agent passed for a copy of its machine](a-busy-agents-restart-passed-for-a-clone.md)
 - [Reading a running task's output did not return](a-busy-log-never-ended.md)
 - [A busy thread hid behind idle ones](a-busy-thread-hid-behind-idle-ones.md)
+- [An executor's call got the caller's environment](a-call-got-the-callers-environment.md)
 - [A call had two copies of the script's globals, and its result rewrote the caller's class](a-call-had-two-copies-of-its-globals.md)
 - [A call to a node outlived its link](a-call-to-a-node-outlived-its-link.md)
 - [With `network: host`, an outgoing call took a task's port](a-call-took-a-host-tasks-port.md)
@@ -86,6 +87,7 @@
 - [A lesser pod went first](a-lesser-pod-went-first.md)
 - [A lifted taint ignored priority](a-lifted-taint-ignored-priority.md)
 - [A program with AddressSanitizer linked in stopped at its start](a-linked-in-sanitizer-stopped-the-program.md)
+- [Loading a call overwrote the globals of an initializer's thread](a-load-overwrote-a-threads-globals.md)
 - [A log that was cut to one page was not copied again](a-log-of-one-page-was-not-copied-again.md)
 - [A long fault of the store cost a checkpoint](a-long-store-fault-cost-a-checkpoint.md)
 - [A long stream lost its start](a-long-stream-lost-its-start.md)
@@ -93,6 +95,7 @@
 - [A member could not be moved to a new address as the manual said](a-moved-member-was-never-ok-to-stop.md)
 - [A moved node's containers had the wrong pool's lease](a-moved-node-had-the-wrong-lease.md)
 - [A moved node's containers obeyed the wrong pool](a-moved-nodes-containers-obeyed-the-wrong-pool.md)
+- [A script's named tuple broke an executor's call](a-named-tuple-broke-an-executors-call.md)
 - [A new CA under the old subject left the old one's connections open](a-namesake-ca-kept-old-connections.md)
 - [Adding a submitter to a team gave its older tasks a second copy of that team's quota](a-new-member-doubled-a-quota.md)
 - [A new node killed containers that waited a second for room](a-new-node-killed-newcomers.md)
@@ -146,6 +149,7 @@
 - [After a restore a node passed for a copy, and its tasks had two containers](a-restored-node-passed-for-a-copy.md)
 - [A restored queue did not know of a retry](a-restored-queue-did-not-know-of-a-retry.md)
 - [A restored queue guessed why a container was stopped](a-restored-queue-guessed-at-stops.md)
+- [An executor's result took the initializer's connection along](a-result-took-the-connection-along.md)
 - [After a restore, a retry ran work that was cancelled](a-retry-undid-a-cancel-after-a-restore.md)
 - [`pki revoke` succeeded with an empty list of brokers](a-revocation-with-no-brokers-succeeded.md)
 - [The authority renewed a certificate that the ledger listed](a-revoked-serial-was-renewed.md)
@@ -159,10 +163,12 @@
 - [A second rollback went unnoticed](a-second-rollback-went-unnoticed.md)
 - [A secret replaced an input](a-secret-replaced-an-input.md)
 - [A leftover server's filter was killed with the output that it held](a-servers-filter-was-killed-with-it.md)
+- [A leftover server's log fails its task where the two streams are one](a-servers-log-fails-its-task.md)
 - [A service with a high score outranked the decoy](a-service-outranked-the-decoy.md)
 - [After the clock was set, files passed for newer or older than they were](a-set-clock-misdated-files.md)
 - [A file in a shared folder kept an id of one container](a-shared-file-kept-a-drawn-id.md)
 - [A shared folder that was named through a link showed what is hidden](a-shared-link-showed-the-store.md)
+- [A shell dies with its leftover server](a-shell-dies-with-its-server.md)
 - [A shell on a terminal missed the end of its input](a-shell-on-a-terminal-missed-the-end-of-its-input.md)
 - [A short outage failed a long job's task](a-short-outage-failed-a-long-job.md)
 - [A moved container's shorter lease was lost with the agent](a-shorter-lease-was-lost-with-the-agent.md)
@@ -268,6 +274,7 @@
 - [After a restore of the ledger, `drain --wait` called a busy node empty](drain-called-a-busy-node-empty-after-a-restore.md)
 - [Names that the kernel could drop kept a task out](dropped-memory-counted-as-used.md)
 - [An empty `--metrics` listened on every interface](empty-metrics-listened-everywhere.md)
+- [Every call of an executor drew the same random numbers](every-call-drew-the-same-numbers.md)
 - [`exec` died behind a pager](exec-died-behind-a-pager.md)
 - [`exec` ignored a signal while nobody read its output](exec-ignored-a-signal.md)
 - [An executor's call failed for good when its node's gateway died](executor-call-failed-with-the-gateway.md)
@@ -319,6 +326,7 @@
 - [The kernel killed a service while a victim's memory was on its way back](kernel-killed-a-service-behind-a-victim.md)
 - [A keyed submission could not be repeated once it was due](key-refused-once-due.md)
 - [A killed fetch left its draft inside the result](killed-fetch-left-its-draft.md)
+- [The keeper's kills for a new service joined the agent's hold of the last](kills-after-the-agents-hold.md)
 - [A service that the keeper had held was hurt again by later kills](kills-after-the-keepers-hold.md)
 - [Kills for a lease counted on a write that failed](kills-for-a-lease-counted-on-a-write.md)
 - [Small nodes killed for CPU beside idle services (not repeated)](kills-for-cpu-beside-idle-services.md)
@@ -330,6 +338,7 @@
 - [Late restores in harsh spikes](late-restores-in-harsh-spikes.md)
 - [A layer lost files in a loss of power, on Btrfs](layer-was-not-on-a-btrfs-disk.md)
 - [Pages freed with MADV_FREE were lent, or made permanent](lazily-freed-pages.md)
+- [Lent pods were not held to the bound on dirty pages](lent-pods-dirty-pages.md)
 - [The disks that lent pods write to went unwatched](lent-pods-disks-went-unwatched.md)
 - [Lent pods used up the agent's threads, and a reclaim was late](lent-pods-used-up-the-agents-threads.md)
 - [Thirteen listed bugs had no test](listed-bugs-had-no-test.md)

@@ -41,3 +41,15 @@ whose private caches would end tasks for nothing.
 a task for each call. I built neither.
 
 **Tests.** Three cases of `test_a_scripts_globals_and_classes_behave_as_in_a_pool_of_processes`, and `test_calls_that_change_only_what_the_initializer_shares_stay_in_one_task`. `half_reset.py` shows what is open.
+
+## What that fix missed, and what it broke
+
+**Found by** the independent test of the executor's fixes.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| The same wrong answer, with the note in a function's attribute, default or closure, in the submitted method's class, or on a subclass of `dict` | The walk began only at globals, and entered no function | It also begins at the call, and at every function and class that came with it |
+| One call in 200 that appended to a global list made a map 50 times slower | A task's last call was reported as a minute long, which made the executor forget all quick calls | It is reported as what it is. A task gets as many calls as have lately come between two such |
+| A call that filled a global with a million entries was killed for memory after it had returned | The walk listed them all | It stops once it has found more than there was before |
+
+**Tests.** `test_what_an_initializer_sets_up_behaves_as_in_a_pool_of_processes`, `test_a_rare_call_that_ends_its_task_does_not_part_the_others`, `test_a_call_that_fills_a_global_is_not_killed_for_the_look_at_it`.

@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import random
+import secrets
 import subprocess
 import sys
 import threading
@@ -203,9 +205,54 @@ with sublet.Executor(cpu=0.1, memory="128Mi", initializer=sold.clear) as pool:
         self.assertEqual(subprocess.check_output([sys.executable, "-c", program]), b"2097152\n")
 
     def test_a_scripts_globals_and_classes_behave_as_in_a_pool_of_processes(self) -> None:
-        script = [sys.executable, str(Path(__file__).with_name("own_classes.py"))]
+        self.assert_as_in_a_pool_of_processes("own_classes.py")
+
+    def test_what_an_initializer_sets_up_behaves_as_in_a_pool_of_processes(self) -> None:
+        self.assert_as_in_a_pool_of_processes("initializers.py")
+
+    def assert_as_in_a_pool_of_processes(self, name: str) -> None:
+        script = [sys.executable, str(Path(__file__).with_name(name))]
         here, there = (subprocess.check_output([*script, pool], text=True, timeout=120) for pool in ("processes", "sublet"))
         self.assertEqual(there, here)
+
+    def test_a_modules_random_functions_draw_from_the_tasks_own_generator(self) -> None:
+        draw, between, secret = random.random, random.randint, secrets.choice
+        with executor() as pool:
+            drawn = list(pool.map(lambda _: (draw(), between(0, 1 << 60), secret(range(1 << 60))), range(6), chunksize=3))
+        self.assertEqual([len(set(numbers)) for numbers in zip(*drawn, strict=True)], [6, 6, 6])
+        with executor(initializer=random.seed, initargs=(42,)) as pool:
+            self.assertEqual(pool.submit(lambda: random.random()).result(), random.Random(42).random())
+
+    def test_a_call_has_the_tasks_environment_however_that_was_imported(self) -> None:
+        environ = os.environ
+        with mock.patch.dict(environ, TOKEN="the caller's"), executor(env={"MODE": "the task's"}) as pool:
+            self.assertEqual(pool.submit(lambda: (environ.get("TOKEN"), environ.get("MODE"))).result(), (None, "the task's"))
+
+    def test_a_rare_call_that_ends_its_task_does_not_part_the_others(self) -> None:
+        program = """
+import sublet
+shared, skipped = [], []
+def work(i):
+    if i == 0: skipped.append(i)
+    return len(shared)
+with sublet.Executor(1, cpu=0.1, memory="128Mi", initializer=shared.clear, name="rare") as pool:
+    print(len(list(pool.map(work, range(200)))))
+"""
+        self.assertEqual(subprocess.check_output([sys.executable, "-c", program], timeout=300), b"200\n")
+        with sublet.Client() as client:
+            self.assertLess(sum(job.tasks for job in client.jobs(name="rare")), 25)
+
+    def test_a_call_that_fills_a_global_is_not_killed_for_the_look_at_it(self) -> None:
+        program = """
+import sublet
+shared, index = [], []
+def work():
+    index.extend([n] for n in range(700_000))
+    return len(index) + len(shared)
+with sublet.Executor(cpu=0.1, memory="128Mi", initializer=shared.clear) as pool:
+    print(pool.submit(work).result())
+"""
+        self.assertEqual(subprocess.check_output([sys.executable, "-c", program], timeout=120), b"700000\n")
 
     def test_what_a_call_adds_to_a_class_is_gone_for_the_next(self) -> None:
         class Defaults:

@@ -20,7 +20,7 @@ from typing import Any
 from . import _worker
 from ._errors import CallFailed, RemoteTraceback
 
-_SHORTEST, _USUAL, _LONGEST = 0.25, 2.0, _worker.LONGEST
+_SHORTEST, _USUAL, _LONGEST = 0.25, 2.0, 30.0
 """The seconds of work in a task. The shortest is much its start, the usual hardly, and a kill would lose too much of a longer one."""
 LEAST_WORKERS = 4
 SMALL = 256 << 10
@@ -33,10 +33,16 @@ class Pace:
 
     seconds: float = 0
     calls: float = 0
+    lasts: float = 0
+    """Those of them that no other call could follow in their task."""
 
-    def note(self, seconds: float) -> None:
+    def note(self, seconds: float, last: bool) -> None:
         kept = 0.999 * 0.5**seconds  # Each second of work halves the weight of all before it.
-        self.seconds, self.calls = self.seconds * kept + seconds, self.calls * kept + 1
+        self.seconds, self.calls, self.lasts = self.seconds * kept + seconds, self.calls * kept + 1, self.lasts * kept + last
+
+    def may_follow(self, calls: int) -> bool:
+        """Tells whether a task can be expected to go on after so many."""
+        return calls * self.lasts < self.calls
 
     def each(self) -> float:
         """Until one has returned, a call is taken to fill a task."""
@@ -50,6 +56,8 @@ class Function:
     chunksize: int | None
     source: object
     """The map or submit that it is of."""
+    sent: tuple[_worker.ById, ...]
+    """What it and the initializer took along. A result only names such a class, so that must still exist."""
 
 
 @dataclass(eq=False, slots=True)
@@ -75,7 +83,7 @@ class Call:
     def settle(self, outcome: _worker.Outcome) -> None:
         from ._pickles import load_result
 
-        pickled, traceback, _ = outcome
+        pickled, traceback, *_ = outcome
         try:
             value = load_result(pickled)
         except Exception as error:  # noqa: BLE001 - The future raises it.
@@ -140,7 +148,8 @@ def take_batch(waiting: deque[Call], seconds: float, shared: bytes) -> Batch:
         call = waiting[0]
         size = batch.size + len(call.arguments) + (0 if call.function.pickled is sent else len(call.function.pickled))
         most, left = min(most, call.most), left - call.function.pace.each()
-        belongs = call.function.source is first.source if first.chunksize else left > 0 and not call.function.chunksize
+        fits = left > 0 and call.function.pace.may_follow(len(batch.calls))
+        belongs = call.function.source is first.source if first.chunksize else fits and not call.function.chunksize
         if batch.calls and not (belongs and size <= SMALL and len(batch.calls) < most):
             break
         if waiting.popleft().start():

@@ -219,8 +219,8 @@ class Dispatcher:
         if not done:  # Its first call ended the process, with one of the worker's own codes.
             return self._retry_apart(task, calls)
         with self._lock:
-            for call, (_, _, seconds) in done:
-                call.function.pace.note(seconds)
+            for call, (_, _, seconds, last) in done:
+                call.function.pace.note(seconds, last)
             self._waiting.extendleft(reversed(calls[len(done) :]))
             del calls[len(done) :]
         for call, outcome in done:

@@ -84,11 +84,12 @@ class Executor(concurrent.futures.Executor):
     def _function(self, fn: Callable[..., object], chunksize: int | None, definitions: ById, source: object) -> Function:
         from ._pickles import of_function
 
-        pickled, last = of_function(fn, definitions, self._initial), self._last
+        (pickled, sent), last = of_function(fn, definitions, self._initial), self._last
         self._last = pickled = last if pickled == last else pickled  # A run of calls shares one copy.
         while isinstance(fn, partial):
             fn = fn.func
-        return Function(pickled, self._paces[getattr(fn, "__code__", None) or getattr(fn, "__qualname__", type(fn))], chunksize, source)
+        pace = self._paces[getattr(fn, "__code__", None) or getattr(fn, "__qualname__", type(fn))]
+        return Function(pickled, pace, chunksize, source, (sent, self._initial))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """Takes no more calls. If the wait is interrupted, as by Ctrl-C, the tasks are cancelled."""

@@ -19,12 +19,15 @@ _sent: weakref.WeakSet[type] = weakref.WeakSet()
 """The classes that have gone by value."""
 _MARKERS = {id(value): name for name, value in vars(dataclasses).items() if type(value).__module__ == "dataclasses"}
 """Such as MISSING. They go by name, since a copy marks nothing: with one, a dataclass can have no fields."""
+_OF_PROCESS = (("os", "environ"), ("os", "environb"), ("random", "_inst"), ("secrets", "_sysrand"), ("numpy.random.mtrand", "_rand"))
+"""A task has its own of these, so they go by name. The modules' random functions are methods of those generators."""
 
 
 class _Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
     def __init__(self) -> None:
         self._stream = io.BytesIO()
         self.met: ById = {}
+        self._of_process = {id(getattr(sys.modules.get(module), name, self)): (module, name) for module, name in _OF_PROCESS}
         super().__init__(self._stream)
 
     def dumps(self, value: object) -> bytes:
@@ -34,6 +37,9 @@ class _Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> object:
         if id(value) in _MARKERS:
             return getattr, (dataclasses, _MARKERS[id(value)])
+        if id(value) in self._of_process:
+            module, name = self._of_process[id(value)]
+            return getattr, (sys.modules[module], name)
         reduced = super().reducer_override(value)
         if reduced is NotImplemented or getattr(value, "__module__", None) == "builtins":
             return reduced
@@ -76,8 +82,10 @@ def of_initializer(call: partial[object]) -> tuple[bytes, ById]:
     return pickler.dumps(dict(pickler.met)), pickler.met
 
 
-def of_function(function: object, definitions: ById, initial: ById) -> bytes:
-    return (_AfterInitializer(initial) if initial else _Pickler()).dumps((function, definitions))
+def of_function(function: object, definitions: ById, initial: ById) -> tuple[bytes, ById]:
+    """Also returns the code and globals that it takes along."""
+    pickler = _AfterInitializer(initial) if initial else _Pickler()
+    return pickler.dumps((function, definitions)), pickler.met
 
 
 def of_arguments(arguments: object) -> tuple[bytes, ById]:

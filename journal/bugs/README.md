@@ -35,6 +35,7 @@
 - [A detached task succeeded, and its log was lost with its node](a-detached-tasks-log-was-lost-with-its-node.md)
 - [One disk from before a restore erased the other two](a-disk-from-before-a-restore-erased-the-others.md)
 - [A file system inside a shared folder was missing in tasks](a-disk-inside-a-shared-folder-was-missing.md)
+- [A host that was down seemed to refuse](a-down-host-seemed-to-refuse.md)
 - [A download ran on a service's own core](a-download-ran-on-a-services-own-core.md)
 - [A failed mount at a path of its own passed for a new store](a-failed-mount-at-a-new-path-passed-for-a-store.md)
 - [A failed pull showed secrets to viewers](a-failed-pull-showed-secrets.md)
@@ -334,6 +335,7 @@
 - [`kubectl logs` hid missing output](kubectl-logs-hid-missing-output.md)
 - [Large submissions and fetches failed on a slow link](large-calls-failed-on-a-slow-link.md)
 - [A large submission waited out a frozen leader](large-request-waited-for-a-frozen-leader.md)
+- [Late answers blocked a test's broker](late-answers-blocked-a-tests-broker.md)
 - [Late catching up, and grants that flap](late-catch-up-and-flapping.md)
 - [Late restores in harsh spikes](late-restores-in-harsh-spikes.md)
 - [A layer lost files in a loss of power, on Btrfs](layer-was-not-on-a-btrfs-disk.md)
@@ -497,6 +499,7 @@
 - [A bare command's /var/tmp was its working folder](var-tmp-was-the-working-folder.md)
 - [Victims and sweeps outlasted the grant](victims-and-sweeps-outlasted-the-grant.md)
 - [A bare command saw more of its node than the manual says](view-showed-more-than-named.md)
+- [Datagrams that waited could fill the gateway](waiting-datagrams-filled-the-gateway.md)
 - [What a command inherited, and what its failure gave away](what-a-command-inherited.md)
 - [A wiped node lends again later than the search allows](wiped-node-returns-late.md)
 - [The console's work gained was too high](work-gained-too-high.md)

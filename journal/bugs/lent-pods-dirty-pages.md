@@ -11,7 +11,7 @@ Both were on one disk.
 
 **Not chosen.** A container's table of mounts goes with its last process, so the pages that an init container left on a volume would have had no sync.
 
-**Cost.** Where services have requested nearly all memory, a pod writes at its disk's speed. All of its containers wait with the writer, so a probe with a short timeout can fail meanwhile.
+**Cost.** Where services have requested nearly all memory, a pod writes at its disk's speed. All of its containers wait with the writer, so it can turn unready meanwhile. Its liveness probes may fail for 10 minutes, as in a rush.
 
 **Left.** A file system beneath a volume, a `volatile` overlay, and the volumes of a pod that an older plugin let through, wait for the kernel's timer. Their writers are held all the same.
 

@@ -44,6 +44,22 @@ func (g Group) DropCache(most func() grant.Bytes) error {
 	return nil
 }
 
+// SetMemoryWithin is [Group.SetMemory] on v1, but gives up if the kernel has not made room after about so long.
+func (g Group) SetMemoryWithin(limit grant.Bytes, within time.Duration) error {
+	var f file
+	if err := f.openFor(unix.O_WRONLY, g.path(Memory, "memory.limit_in_bytes", "")); err != nil {
+		return err
+	}
+	defer f.close()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began := time.Now()
+	return interruptWhen(func() bool { return time.Since(began) > within }, func() error {
+		_, err := unix.Write(f.fd, []byte(itoa(int64(limit))))
+		return os.NewSyscallError("write to "+f.path, err)
+	})
+}
+
 // interruptWhen makes a system call on the caller's thread, which must be locked, and signals it while due is true.
 func interruptWhen(due func() bool, call func() error) error {
 	thread, done := unix.Gettid(), make(chan struct{})

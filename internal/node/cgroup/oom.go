@@ -17,11 +17,12 @@ type OOM uint8
 
 // The outcomes.
 const (
-	NoOOM       OOM = iota
-	OwnLimit        // It killed in the group because the group passed its own cap.
-	FromAbove       // It killed in the group because an ancestor, or the machine, ran out.
-	Unexplained     // It killed in the group, and v1 has no record of why.
-	Uncounted       // Its count of kills could not be read.
+	NoOOM        OOM = iota
+	OwnLimit         // It killed in the group because the group passed its own cap.
+	FromAbove        // It killed in the group because an ancestor, or the machine, ran out.
+	Unexplained      // It killed in the group, and v1 has no record of why.
+	LoweredLimit     // It killed in the group at its own cap, which the node had lowered.
+	Uncounted        // Its count of kills could not be read.
 )
 
 // OOMWatch tells a group's own shortages from those of its ancestors. On v2 the kernel keeps that count. On v1 it

@@ -13,9 +13,10 @@ import (
 const leastWriter = 4 * grant.MiB
 
 // HoldWriters has the next Bound stop the containers that have more than their share of the dirty pages allowed, until they or batch
-// have few. inBatch is all of batch's, which outlive a container. It returns how many there are, and whether it let any writer go.
-func (t *Table) HoldWriters(allowed, inBatch grant.Bytes) (dirty grant.Bytes, letGo bool) {
-	if allowed > 0 && inBatch > allowed || slices.ContainsFunc(t.containers, func(c *Container) bool { return c.standing.writer }) {
+// have few. inBatch is all of batch's, which outlive a container. It returns how many there are, and whether it stopped
+// any writer or let one go.
+func (t *Table) HoldWriters(allowed, inBatch grant.Bytes) (dirty grant.Bytes, changed bool) {
+	if allowed > 0 && inBatch > allowed || t.HoldsWriter() {
 		t.Reread() // A page turns dirty or clean with no change in any charge.
 	}
 	left, writers := inBatch, grant.Bytes(0)
@@ -29,10 +30,17 @@ func (t *Table) HoldWriters(allowed, inBatch grant.Bytes) (dirty grant.Bytes, le
 	over, share := allowed > 0 && dirty > allowed, (allowed-left)/max(1, writers)
 	for _, c := range t.containers {
 		k, was := c.State(), c.standing.writer
-		c.standing.writer = over && k.Phase == host.Live && k.Dirty > leastWriter && (was || k.Dirty > share)
-		letGo = letGo || was && !c.standing.writer
+		inACall := allowed > 0 && c.standing.escaped && k.Dirty > escape // It would only escape again.
+		c.standing.writer = k.Phase == host.Live && (inACall || over && k.Dirty > leastWriter && (was || k.Dirty > share))
+		c.standing.noteDirty(k.Dirty)
+		changed = changed || was != c.standing.writer
 	}
-	return dirty, letGo
+	return dirty, changed
+}
+
+// HoldsWriter reports whether some container waits for its dirty pages.
+func (t *Table) HoldsWriter() bool {
+	return slices.ContainsFunc(t.containers, func(c *Container) bool { return c.standing.writer })
 }
 
 // markSwollen finds the containers that make file cache faster than it can be written and dropped, and so must wait.

@@ -53,7 +53,7 @@ type Container struct {
 
 	weighted atomic.Bool // Its threads are to have the normal policy.
 
-	namesDrop sync.WaitGroup // None begins once it is Dying.
+	reclaiming sync.WaitGroup // Its drop of names, and its brake. Neither begins once it is Dying.
 
 	mu        sync.Mutex
 	state     host.Container
@@ -70,6 +70,7 @@ type Container struct {
 	squeeze   squeezeCount
 	mostCache grant.Bytes // The most of its charge that any reading found not to be in use.
 	pause     pause
+	brake     brake
 	sweep     sweep
 	teardown  teardown
 	hurriedAt mono.Time // When it last died at the highest weight.

@@ -40,7 +40,7 @@ func (t *Table) TrimNames(most grant.Bytes) {
 		if share := most / holders; !c.names.dropping && c.namesLocked() > share {
 			c.names.dropping = true
 			downTo := c.usualKernelLocked() + share/2
-			c.namesDrop.Go(func() { c.dropNames(downTo) })
+			c.reclaiming.Go(func() { c.dropNames(downTo) })
 		}
 		c.mu.Unlock()
 	}

@@ -80,11 +80,12 @@ func (t *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 		live = live || c.state.Phase < host.Dying
 		if c.state.Phase < host.Dying && c.meter != nil && c.begun {
 			headroom = min(headroom, c.judgeLocked())
-			c.pause.want = c.overLimitLocked(now) || c.state.Paused || pauseAll || c.standing.swollen
+			braked := c.keepBrakingLocked(unsure)
+			c.pause.want = c.overLimitLocked(now) || c.state.Paused || pauseAll || c.standing.swollen || braked
 			headroom = min(headroom, c.loosenLocked(t.loose))
 			c.keepHeldLocked(c.pause.want || c.standing.out, unsure)
 			c.timeBurstLocked()
-			c.keepSweepingLocked(t.sweepers[c.Parent.String()], now, c.limits.Collapse && !pauseAll && (c.state.Paused || !squeezed))
+			c.keepSweepingLocked(t.sweepers[c.Parent.String()], now, c.limits.Collapse && !pauseAll && !braked && (c.state.Paused || !squeezed))
 		} else if c.state.Phase == host.Live && c.limits.High > 0 { // It is about to start.
 			headroom = min(headroom, c.limits.High)
 		}

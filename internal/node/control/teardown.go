@@ -120,7 +120,7 @@ func (c *Container) AwaitCalm() {
 	if hurriedAt != 0 {
 		time.Sleep(recovery - mono.Now().Sub(hurriedAt))
 	}
-	c.namesDrop.Wait() // Or the kernel would wait for it, holding the lock of all cgroups.
+	c.reclaiming.Wait() // Or the kernel would wait for it, holding the lock of all cgroups.
 }
 
 // force frees the memory of a victim's processes that can't run: another program froze them, or they wait for a device.

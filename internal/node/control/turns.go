@@ -57,6 +57,9 @@ type turn struct {
 	out     bool // It is to sit out.
 	swollen bool // It waits for its file cache to go, which is no want of CPU.
 	writer  bool // It is swollen with dirty pages.
+	escaped bool // As such, it has dirtied more in spite of its quota.
+
+	leastDirty grant.Bytes // Since it has been a writer.
 
 	unwanted grant.MilliCPU // As in [host.Container].
 	normalAt mono.Time      // Since when it has had the normal policy.

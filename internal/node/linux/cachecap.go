@@ -72,11 +72,11 @@ func (c *cacheCap) lower(slowly func() error) {
 // boundDirty holds batch to so many dirty pages, and returns how far it may grow before they must be counted again. Writing begins
 // at half, so a container that is slower than its disk never waits.
 func (h *Host) boundDirty(allowed grant.Bytes) (headroom grant.Bytes) {
-	dirty, letGo := h.table.HoldWriters(allowed, h.gauge.last.batch.Dirty)
-	if letGo {
-		h.writerLetGoAt = mono.Now()
+	dirty, changed := h.table.HoldWriters(allowed, h.gauge.last.batch.Dirty)
+	if changed {
+		h.writersChangedAt = mono.Now()
 	}
-	if allowed == 0 || dirty <= allowed/2 {
+	if allowed == 0 || dirty <= allowed/2 && !h.table.HoldsWriter() {
 		return never
 	}
 	h.driver.WriteOut()

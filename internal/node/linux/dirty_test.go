@@ -17,15 +17,21 @@ import (
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
-func TestAWriterWaitsUntilItsDirtyPagesAreWrittenAndItsNeighbourDoesNot(t *testing.T) {
-	n := newNode(t, 1)
-	disk := n.File("disk") // Of its own, which no other program syncs.
-	const script = `PATH=$PATH:/usr/sbin; mkdir "$1" && truncate -s 128M "$0" && mkfs.ext4 -q -b 4096 -O ^has_journal "$0" && mount -o loop "$0" "$1" && chmod 777 "$1"`
+// shareDisk returns a shared folder on a disk of its own, which no other program syncs.
+func shareDisk(t *testing.T, n *linuxtest.Node) string {
+	disk := n.File("disk")
+	const script = `PATH=$PATH:/usr/sbin; mkdir "$1" && truncate -s 512M "$0" && mkfs.ext4 -q -b 4096 -O ^has_journal "$0" && mount -o loop "$0" "$1" && chmod 777 "$1"`
 	if said, err := exec.CommandContext(t.Context(), "sh", "-c", script, filepath.Join(t.TempDir(), "image"), disk).CombinedOutput(); err != nil {
 		t.Skipf("this test needs mkfs.ext4 and a loop device: %s", said)
 	}
 	t.Cleanup(func() { _ = unix.Unmount(disk, unix.MNT_DETACH) })
 	n.Containers.Shared = append(n.Containers.Shared, disk)
+	return disk
+}
+
+func TestAWriterWaitsUntilItsDirtyPagesAreWrittenAndItsNeighbourDoesNot(t *testing.T) {
+	n := newNode(t, 1)
+	disk := shareDisk(t, n)
 	r := open(t, n)
 	idle := "echo ready; until [ -e " + n.File("end") + " ]; do sleep 0.1; "
 	r.start("quiet", spec(64*grant.MiB, "sh", "-c", idle+"done"))
@@ -49,6 +55,38 @@ func TestAWriterWaitsUntilItsDirtyPagesAreWrittenAndItsNeighbourDoesNot(t *testi
 	})
 	n.Signal("enough")
 	r.until("the writer runs again", func() bool { return !waits("writer") })
+	n.Signal("end")
+	r.expectEnd("writer", container.Exited, 0)
+}
+
+func TestAWriterThatNoQuotaStopsIsHeldByItsMemoryLimitAndFinishes(t *testing.T) {
+	n := newNode(t, 1)
+	if n.Scope.Parent.V2 {
+		t.Skip("v2 makes it wait")
+	}
+	data := shareDisk(t, n) + "/data"
+	r := open(t, n)
+	const request = 900 * grant.MiB
+	// It makes its one call again and again, since that may be over before two steps have seen it.
+	r.start("writer", spec(request, "sh", "-c", "echo ready; until [ -e "+n.File("enough")+" ]; do rm -f "+data+"; dd if=/dev/zero of="+data+
+		" bs=384M count=1 || exit; done; until [ -e "+n.File("end")+" ]; do sleep 0.1; done"))
+	r.hear("writer", "ready")
+	limits := func() grant.Resources {
+		limits, err := n.Batch().Leaf("c-writer").Limits()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return limits
+	}
+	r.with(func() {
+		r.limits.Dirty = 16 * grant.MiB
+		linuxtest.Eventually(t, "its limit is lowered", func() bool { r.stepLocked(); return limits().Memory < request })
+	})
+	n.Signal("enough")
+	r.until("it runs again", func() bool {
+		is := limits()
+		return is.CPU == 0 && is.Memory >= request
+	})
 	n.Signal("end")
 	r.expectEnd("writer", container.Exited, 0)
 }

@@ -37,7 +37,7 @@ type enforcer struct {
 
 	forChores atomic.Int64 // A grant.MilliCPU, as of the last step.
 
-	writerLetGoAt mono.Time // See [Host.boundDirty].
+	writersChangedAt mono.Time // See [Host.boundDirty].
 
 	// These are as of the last sample.
 	droppable droppable
@@ -194,7 +194,7 @@ func (e *enforcer) enforce(l host.Limits, headroom grant.Bytes) error {
 	} else {
 		e.decoy.Keep(e.scope.dying())
 		to := e.outlook.thresholdsFor(&l, last, headroom)
-		if e.table.Undecided(now) || now.Sub(e.writerLetGoAt) < host.Step { // The alarm can't see it write over cached pages.
+		if e.table.Undecided(now) || now.Sub(e.writersChangedAt) < host.Step { // The alarm can't see one write over cached pages.
 			to.at = now.Add(hurriedStep)
 		}
 		e.alarm.set(to, last)

@@ -236,6 +236,8 @@ func oomEnd(oom cgroup.OOM, request grant.Bytes) container.End {
 	switch oom {
 	case cgroup.OwnLimit:
 		return container.End{Reason: container.OverMemory, Detail: "it needed more than its request of " + request.String()}
+	case cgroup.LoweredLimit:
+		return container.End{Reason: container.KernelOOM, Detail: "it grew suddenly while its node held it to little memory, for its dirty pages"}
 	case cgroup.Uncounted:
 		return nodeFault(errors.New("the node could not read whether the kernel had killed any of its processes"))
 	case cgroup.Unexplained: // If it was its own limit, the next attempt shows that.

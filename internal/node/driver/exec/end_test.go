@@ -70,6 +70,7 @@ func TestEvidenceGivesOneEnd(t *testing.T) {
 
 		"killed by the kernel, unheard":       {evidence{Outcome: exit(137), oom: cgroup.Unexplained}, "kernel_oom 137", "", false},
 		"over its own limit":                  {evidence{Outcome: exit(137), oom: cgroup.OwnLimit}, "over_memory 137", "", false},
+		"its limit was lowered":               {evidence{Outcome: exit(137), oom: cgroup.LoweredLimit}, "kernel_oom 137", "dirty pages", false},
 		"batch was full":                      {evidence{Outcome: exit(137), oom: cgroup.FromAbove}, "kernel_oom 137", "", false},
 		"the kernel took its waiter":          {evidence{oom: cgroup.FromAbove}, "kernel_oom 137", "", false},
 		"lost a worker, and exited 0":         {evidence{Outcome: exit(0), oom: cgroup.OwnLimit}, "over_memory 137", "", false},

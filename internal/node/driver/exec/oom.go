@@ -33,7 +33,7 @@ func (d *Driver) killAsOne(ctx context.Context) {
 			if outcome == cgroup.NoOOM {
 				t.wholeAt.Store(&began)
 			} else if outcome != cgroup.Uncounted && !t.Group.V2 {
-				t.Kill(oomEnd(outcome, t.Request.Memory))
+				t.Kill(oomEnd(t.Explain(outcome), t.Request.Memory))
 			}
 		}
 		older, old, last = old, now, &began

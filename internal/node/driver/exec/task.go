@@ -159,6 +159,6 @@ func (t *task) evidence(oom *cgroup.OOMWatch) *evidence {
 	}
 	oom = cmp.Or(oom, t.Group.CountOOM())
 	defer oom.Close()
-	e.oom = oom.Outcome()
+	e.oom = t.Explain(oom.Outcome())
 	return e
 }

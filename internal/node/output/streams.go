@@ -9,7 +9,6 @@ import (
 	"math"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +32,7 @@ const (
 	// A pipe that is found full is widened. Its pages count as its container's memory, so no other is.
 	usualPipe, widePipe = 64 << 10, 512 << 10
 	// writeBackEvery is how much is written before the kernel is told to write it back, so that the sync at the end has little to do.
+	// The copy then waits for the last such piece. No kill frees those pages, and batch's bound on dirty pages does not see them.
 	writeBackEvery = 8 << 20
 )
 
@@ -54,19 +54,18 @@ type stream struct {
 	announced int64
 	news      chan struct{} // Closed when that changes, or the log is finished. Nil unless a reader waits.
 
-	writingBack atomic.Bool
-
-	mu         sync.Mutex
-	kill       func(container.End)
-	segment    int64    // The most that one holds.
-	whole      bool     // No second segment may begin.
-	pipe       int      // -1 unless it is attached.
-	file       *os.File // The last segment, once there has been output.
-	start, end int64    // Of the last segment.
-	transit    transit
-	resumed    bool
-	widened    bool
-	lost       error // Why some output could not be written.
+	mu          sync.Mutex
+	kill        func(container.End)
+	segment     int64    // The most that one holds.
+	whole       bool     // No second segment may begin.
+	pipe        int      // -1 unless it is attached.
+	file        *os.File // The last segment, once there has been output.
+	start, end  int64    // Of the last segment.
+	transit     transit
+	writtenBack chan error // The outcome of the write-back that is under way, or nil.
+	resumed     bool
+	widened     bool
+	lost        error // Why some output could not be written.
 }
 
 func (s *Logs) poll(fd int) error {
@@ -220,20 +219,34 @@ func (l *stream) writeLocked(data []byte) error {
 		if err != nil {
 			return err
 		}
-		if l.end/writeBackEvery != (l.end-int64(wrote))/writeBackEvery && !l.writingBack.Swap(true) {
-			go l.writeBack(l.file.Name())
+		if l.end/writeBackEvery != (l.end-int64(wrote))/writeBackEvery {
+			if err := l.awaitWriteBackLocked(); err != nil {
+				return err
+			}
+			done, path := make(chan error, 1), l.file.Name()
+			l.writtenBack = done
+			go func() { done <- writeBack(path) }()
 		}
 	}
 	return nil
 }
 
-// writeBack starts the writing of a segment's dirty pages. It waits for none, so it leaves any error for the sync at the end.
-func (l *stream) writeBack(path string) {
-	defer l.writingBack.Store(false)
-	if f, err := os.Open(path); err == nil {
-		defer f.Close()
-		_ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+// writeBack writes a segment's dirty pages. The kernel reports a failure once, so the sync at the end may not hear of this one's.
+func writeBack(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil // It has been dropped, or the sync at the end meets the same error.
 	}
+	defer f.Close()
+	return os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+}
+
+func (l *stream) awaitWriteBackLocked() error {
+	done := l.writtenBack
+	if l.writtenBack = nil; done == nil {
+		return nil
+	}
+	return <-done
 }
 
 // commitLocked notes the outcome of a write. A container that has lost output can't succeed, so it need not go on.
@@ -329,6 +342,9 @@ func (l *stream) drain() error {
 	for l.copy(buf[:]) > 0 { // A pipe's size does not bound this: one that was spliced to holds many pages in each slot.
 	}
 	l.mu.Lock()
+	if err := l.awaitWriteBackLocked(); err != nil {
+		l.commitLocked(err)
+	}
 	pipe, lost := l.pipe, l.lost
 	_, _ = l.file.Close(), l.transit.Close() // Each write was checked.
 	l.pipe, l.file = -1, nil

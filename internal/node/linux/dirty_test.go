@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
@@ -89,6 +91,33 @@ func TestAWriterThatNoQuotaStopsIsHeldByItsMemoryLimitAndFinishes(t *testing.T) 
 	})
 	n.Signal("end")
 	r.expectEnd("writer", container.Exited, 0)
+}
+
+func TestATaskThatRewritesOneSmallFileDoesNotWaitForTheDiskEachTime(t *testing.T) {
+	n := newNode(t, 1)
+	data := shareDisk(t, n) + "/data"
+	r := open(t, n)
+	r.start("a", spec(256*grant.MiB, "sh", "-c", "echo ready; while dd if=/dev/zero of="+data+" bs=1M count=64 conv=notrunc; do :; done"))
+	r.hear("a", "ready")
+	var broken error
+	r.with(func() {
+		r.limits.Dirty = 16 * grant.MiB
+		for waits, waiting, began := 0, false, time.Now(); broken == nil && time.Since(began) < linuxtest.Patience; time.Sleep(2 * time.Millisecond) {
+			r.stepLocked()
+			limits, err := n.Batch().Leaf("c-a").Limits()
+			if err != nil {
+				t.Fatal(err)
+			}
+			if limits.CPU != 0 && !waiting {
+				waits++
+			}
+			if waiting = limits.CPU != 0; waits == 3 {
+				broken = errors.New("it waits again and again for the same pages")
+			}
+		}
+	})
+	r.kill("a", container.Stopped)
+	knownbug.Shows(t, "rewritten-file-crawls", "again and again", broken)
 }
 
 func TestALentPodWaitsUntilItsDirtyPagesAreWritten(t *testing.T) {

@@ -7,6 +7,7 @@
 **Cause.** The agent copies output at up to 512 MiB a second, and only started the writing. Those pages are not charged to batch, so [its bound](dirty-pages-kept-a-service-from-its-memory.md) missed them.
 
 **Fix.** At each 8 MiB of a stream, the copy waits until the last 8 are on the disk. That wait takes the kernel's one report of a failure, so a failure now ends the task as lost output.
+In the same case, once, the node never had 100 MiB dirty.
 
 **Cost.** Long output goes at the disk's speed on every node. One goroutine copies for all containers, so the others' lines wait meanwhile.
 

@@ -25,4 +25,8 @@ func TestBatchsDirtyPagesFitWhatNoServiceCanClaim(t *testing.T) {
 	if dirty := roomy.step().Limits.Dirty; dirty < 8*grant.GiB || dirty > roomy.Unrequested+roomy.Reserve {
 		t.Errorf("a node with %v unrequested may keep %v", roomy.Unrequested, dirty)
 	}
+	roomy.sample.Hooked = roomy.sample.Capacity.Memory
+	if dirty := roomy.step().Limits.Dirty; dirty == 0 || dirty > roomy.Reserve {
+		t.Errorf("where a held service could claim all of that, it may keep %v", dirty)
+	}
 }

@@ -63,6 +63,8 @@ type Sample struct {
 	// Unannounced is what services that are not there yet could request without their start being held for the agent.
 	// It is zero where every start passes a hook, and the whole capacity where any service may appear without one.
 	Unannounced grant.Resources
+	// Hooked is the memory that those could request whose start would be held.
+	Hooked grant.Bytes
 	// Other is whatever is neither a service nor batch. Batch starts and exits must not move it.
 	OtherCPU    time.Duration
 	OtherMemory grant.Bytes

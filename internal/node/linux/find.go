@@ -32,7 +32,8 @@ type Source interface {
 type Findings struct {
 	Services []Found
 	Unhooked []Unhooked
-	Watch    []string // The cgroups in which a new one may be a service, or lead to one.
+	Hooked   grant.Bytes // As in [host.Sample].
+	Watch    []string    // The cgroups in which a new one may be a service, or lead to one.
 	Floor    Floor
 	Closed   string // As in [host.Sample].
 
@@ -130,7 +131,7 @@ func (f *finder) search() error {
 				all.Services = append(all.Services, s)
 			}
 		}
-		all.Floor, all.Closed = all.Floor.max(found.Floor), cmp.Or(all.Closed, found.Closed)
+		all.Floor, all.Closed, all.Hooked = all.Floor.max(found.Floor), cmp.Or(all.Closed, found.Closed), all.Hooked+found.Hooked
 		all.Unhooked, all.Watch, all.rules = append(all.Unhooked, found.Unhooked...), append(all.Watch, found.Watch...), append(all.rules, found.rules...)
 	}
 	if err := f.addNamed(all, holds, taken); err != nil {

@@ -259,7 +259,7 @@ func (g *gauge) sample(s *host.Sample, found *Findings) error {
 	g.last, g.started = t, true
 
 	s.At, s.Unix, s.Capacity = t.at, time.Now().Unix(), g.capacity
-	s.Unannounced = found.unannounced(s.Capacity)
+	s.Unannounced, s.Hooked = found.unannounced(s.Capacity), found.Hooked
 	s.OtherCPU, s.OtherMemory = g.otherCPU, max(0, t.rest()-servicesMemory)
 	s.OtherMemory += min(g.barred.memory, max(0, g.capacity.Memory-t.rest()-t.batch.Used))
 	s.BatchCPU, s.BatchStalled, s.BatchMemory = g.batchCPU, g.batchStalled, t.batch.Used

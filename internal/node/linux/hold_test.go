@@ -189,6 +189,26 @@ func TestANewCgroupWakesTheAgentBeforeTheNextSearch(t *testing.T) {
 	}
 }
 
+func TestTheMemoryThatCouldStartBehindAHookIsKnown(t *testing.T) {
+	n := newNode(t, 1)
+	place(t, n, "up.service")
+	yes := func() bool { return true }
+	for want, rules := range map[grant.Bytes][]linux.Rule{
+		0:                 {{Unit: "up.service", Hooked: yes}, {Unit: "down.service"}},
+		webRequest.Memory: {{Unit: "down.service", Request: webRequest, Hooked: yes}},
+		linuxtest.Memory:  {{Unit: "u*.service", Request: webRequest, Hooked: yes}},
+	} {
+		r := open(t, n, rules...)
+		if got := r.read().Hooked; got != want {
+			t.Errorf("%+v: got %v, want %v", rules, got, want)
+		}
+		r.stop()
+		if err := n.Scope.Prepare(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestOnlyWhatCanStartUnheldIsUnannounced(t *testing.T) {
 	n := newNode(t, 1)
 	place(t, n, "up.service")

@@ -104,23 +104,23 @@ func (r *Rules) Find() (Findings, error) {
 		for _, match := range matches {
 			found.Services = append(found.Services, r.service(rule, match))
 		}
-		if most, ok := r.unhooked(rule, len(matches) > 0); ok {
+		switch most, ok := r.absent(rule, len(matches) > 0); {
+		case !ok:
+		case rule.Hooked != nil && rule.Hooked():
+			found.Hooked += most.Memory
+		default:
 			found.Unhooked = append(found.Unhooked, Unhooked{Name: rule.Pattern(), Request: most, Fix: rule.Fix})
 		}
 	}
 	return found, nil
 }
 
-// unhooked returns the most that could start under a rule without being held.
-func (r *Rules) unhooked(rule Rule, running bool) (grant.Resources, bool) {
-	switch {
-	case rule.Hooked != nil && rule.Hooked():
-		return grant.Resources{}, false
-	case HasWildcard(rule.Pattern()):
+// absent returns the most that could yet start under a rule.
+func (r *Rules) absent(rule Rule, running bool) (grant.Resources, bool) {
+	if HasWildcard(rule.Pattern()) {
 		return r.capacity, true
-	default:
-		return grant.Resources{CPU: cmp.Or(rule.Request.CPU, r.capacity.CPU), Memory: cmp.Or(rule.Request.Memory, r.capacity.Memory)}, !running
 	}
+	return grant.Resources{CPU: cmp.Or(rule.Request.CPU, r.capacity.CPU), Memory: cmp.Or(rule.Request.Memory, r.capacity.Memory)}, !running
 }
 
 // glob returns the cgroups that match a pattern, and appends those that it looked in to watch.

@@ -131,8 +131,8 @@ func (n *Node) Limit(s *host.Sample, l *host.Limits) {
 	// File cache takes CPU to drop too. So what services could claim of it gets only the rest of the budget.
 	unclaimable := max(0, n.Unrequested-s.BatchMemory)
 	l.Cache = unclaimable + grant.Bytes(max(max(2, n.Cores)*float64(cacheForACore), (n.Budget-n.Cost)/cachePrice))
-	// No kill frees dirty pages, and a disk may be as slow as it likes. So a service must never need their room.
-	l.Dirty = unclaimable + n.Reserve/2
+	// No kill frees dirty pages, and a disk may be as slow as it likes. So a service must never need their room, not even after a hold.
+	l.Dirty = max(0, unclaimable-s.Hooked) + n.Reserve/2
 	// No kill frees dentries and inodes, and one thread of a service may have to drop them all, at 4 s a GiB.
 	l.Names = leastFileNames + unclaimable/2
 	if !l.Hurry {

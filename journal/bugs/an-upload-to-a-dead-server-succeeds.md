@@ -1,13 +1,13 @@
 # A large write to a dead server succeeds
 
-This was the known issue `upload-to-a-dead-server-succeeds`.
+This is the known issue `upload-to-a-dead-server-succeeds`.
 
 **Found by** the independent test of [the fix for the second such write](a-write-to-a-dead-server-succeeded.md). It is older than that fix.
 
 **How it showed.** A server was killed. Its task sent 1 MB 3 s later, closed, and exited 0, in 25 runs of 25 on both paths. On the node that write fails with `EPIPE`.
 
 **Cause.** A dead server sends its end, and a reset only in answer to a write. So on any network the first write succeeds if it need not wait for room. Linux sizes a new send buffer by the segment,
-and a container's links had an MTU of 65,520. So a task's first write could be over 1 MB, where the node's is under 100 kB.
+and a container's links have an MTU of 65,520. So a task's first write may be over 1 MB, where the node's is under 100 kB.
 
 The first guess was that the gateway's buffers took it, and that `endUnheard` should count it. But the task's own kernel has room for it all, whatever the gateway reads or acknowledges.
 
@@ -28,11 +28,11 @@ The first guess was that the gateway's buffers took it, and that `endUnheard` sh
 
 The small MTU did not slow `private`: 2.0, 4.0 and 4.3 Gbit/s became 5.4, 6.2 and 6.2. All these speeds are rough, from one core of a busy machine.
 
-## The fix
+## A fix that was taken back
 
 A small MTU on the veth pair alone was tried next. It was not enough: 300 kB still succeeded 34 times of 40, and 1 MB 11 times. The hub acknowledges at once, so the task's buffer empties and grows before the reset is back.
 
-So the fix has two parts.
+So the fix had two parts.
 
 - **Small segments.** The veth pair has an MTU of 1,500. The tun device keeps its own, and the stack's SYN asks for small segments. The device now takes many of those in one packet, which is what the earlier try lacked.
 - **Doubt.** Before the gateway passes on a destination's end, it narrows its own end of the connection. That takes a packet or two, and drops the rest until the destination has acknowledged something, has reset, or has been silent for 5 s.
@@ -58,4 +58,9 @@ A connection that has carried an upload has a larger buffer, on the node too. Af
 **Cost.** A task that sends more than about 14 kB to a peer which has closed its own half waits 0.2 s once, or up to 0.5 s on `tun`, to send again what was dropped. That connection's buffer in the hub no longer grows.
 One upload from Python on three cores ran at a median of 29 Gbit/s before and 27 after with `private`, which is within the noise, and at 3.2 and 2.5 with `tun`. Downloads did not change. `TestTheSpeedOfEachPath` is the benchmark.
 
-**Tests.** `TestALargeWriteToAServerThatHasClosedFails`, `TestALargeWriteWaitsForTheAnswerOfAFarServerThatHasClosed`, `TestALargeUploadGoesOnAfterItsServersEnd`.
+**Why it was taken back.** The independent test of that fix lost bytes with it, to a peer that was alive. A task wrote 10 kB to `nc -N`, left its greeting unread, closed within 0.2 s, and exited 0. Only 7 kB arrived, or 3 with `tun`. A task's reply to such a caller
+was cut likewise. A close with anything unread sends a reset, and throws away what the kernel was to send again. On the node those bytes had all gone in the first flight. With `tun`, writes in a burst also stalled for 7 s.
+
+Any design that drops a task's segments has that fault, since the gateway can't tell a dead peer from a half-closed one before it has written to it. That loss is worse than this bug, in which the peer is dead and no network would promise the bytes.
+
+**Test.** `TestALargeWriteToAServerThatHasClosedFailsOrFailsItsTask` is expected to fail. Its server is on the loopback, where the node's own send buffer is large too, so it does not notice a smaller MTU alone.

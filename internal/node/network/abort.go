@@ -4,6 +4,7 @@ package network
 
 import (
 	"errors"
+	"io"
 
 	"golang.org/x/sys/unix"
 
@@ -58,4 +59,14 @@ func (f *flow) handOver(write func() (int, error)) (int, error) {
 	f.reading.Store(false)
 	defer f.reading.Store(true)
 	return write()
+}
+
+// handingOver makes each write by [flow.handOver].
+type handingOver struct {
+	flow *flow
+	to   io.Writer
+}
+
+func (h handingOver) Write(data []byte) (int, error) {
+	return h.flow.handOver(func() (int, error) { return h.to.Write(data) })
 }

@@ -40,7 +40,6 @@ type flow struct {
 	over    chan struct{} // Closed once all has arrived, or the connection is reset.
 	buffers *buffers      // It is set before any byte passes, and has a lock of its own.
 	reading atomic.Bool   // See [flow.receive].
-	doubt   doubt         // It has a lock of its own.
 
 	greeted, synced bool   // The stack has sent its SYN, and then an acknowledgement.
 	ack             uint32 // The last of those.

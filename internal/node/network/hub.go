@@ -125,7 +125,7 @@ func (h *hub) attach() (index int, _ error) {
 	pair := &netlink.Veth{
 		LinkAttrs: netlink.LinkAttrs{
 			Name: fmt.Sprint("c", h.pairs.Add(1)), HardwareAddr: hubMAC, Flags: net.FlagUp,
-			MTU: ethernetMTU, NumTxQueues: 1, NumRxQueues: 1,
+			MTU: mtu, NumTxQueues: 1, NumRxQueues: 1,
 		},
 		PeerName: vethDevice, PeerNamespace: netlink.NsFd(self.Fd()), // Its address is random, since programs make unique ids of that.
 	}

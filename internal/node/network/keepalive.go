@@ -6,6 +6,7 @@ import (
 	"context"
 	"math"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -88,4 +89,13 @@ func (c stackConn) segments() uint64 {
 	return c.endpoint.Stats().(*tcp.Stats).SegmentsReceived.Value()
 }
 
-func (c stackConn) mute(on bool) { c.filter.muted.Store(on) }
+func (c stackConn) mute(on bool) { c.muted.Store(on) }
+
+// mutes reports whether a segment that came by the tun device must be dropped.
+func (r *relay) mutes(s socket, segment header.TCP) bool {
+	if len(segment.Payload()) > 0 || segment.Flags().Intersects(newsFlags) {
+		return false
+	}
+	muted, known := r.muted.Load(s)
+	return known && muted.(*atomic.Bool).Load()
+}

@@ -51,7 +51,7 @@ const (
 	ownNamespace  = "/proc/thread-self/ns/net"
 	loopbackIndex = 1
 	device        = "eth0"
-	// mtu is the tun device's. It is as large as it can be, since the gateway's cost is by the packet.
+	// mtu is as large as it can be, since the gateway's cost is by the packet.
 	mtu = 65520
 	// forgetClosed is how long a container's kernel keeps a closed socket whose bytes and end have been acknowledged. Until then the gateway
 	// can't tell it from one that still reads.
@@ -113,8 +113,6 @@ func furnish(tun int) error {
 			h.RouteAdd(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: f.everywhere(), Gw: f.router.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}))
 	}
 	err = cmp.Or(unix.IoctlSetInt(tun, unix.TUNSETPERSIST, 1), // So that it outlives a gateway.
-		// A packet may then hold many segments, and has no checksum. The stack needs no header to say so: it takes any size, and checks none.
-		unix.IoctlSetInt(tun, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4|unix.TUN_F_TSO6),
 		h.LinkSetUp(linkAt(loopbackIndex)), h.LinkSetMTU(link, mtu), h.LinkSetUp(link), route(familyV4))
 	_ = route(familyV6) // The node may have IPv6 switched off.
 

@@ -46,7 +46,7 @@ type relay struct {
 	allowance allowance
 	udpFlows  udpFlows
 	entrances []*entrance
-	filters   sync.Map                   // The *filter of each stackConn, by its socket.
+	muted     sync.Map                   // That *atomic.Bool of each stackConn, by its socket.
 	syns      recent.Map[socket, uint32] // The sequence number of each, which the stack does not tell.
 
 	stacked sync.Once    // Guards the rest.
@@ -84,7 +84,7 @@ func (r *relay) deliver(packet []byte) {
 		protocol = ipv6.ProtocolNumber
 	}
 	if s, segment := parseSegment(packet); segment != nil {
-		if r.noteAnswer(s, segment); r.drops(s, segment) {
+		if r.noteAnswer(s, segment); r.mutes(s, segment) {
 			return
 		}
 		if segment.Flags()&(header.TCPFlagSyn|header.TCPFlagAck) == header.TCPFlagSyn {
@@ -122,10 +122,7 @@ func (r *relay) makeStack() {
 func (r *relay) WriteNotify() {
 	if p := r.link.Read(); p != nil {
 		if p.TransportProtocolNumber == tcp.ProtocolNumber {
-			segment := header.TCP(p.TransportHeader().Slice())
-			if r.flows.acknowledge(p.Network(), segment); segment.Flags().Contains(header.TCPFlagSyn) {
-				askForSmallSegments(p.Network(), segment)
-			}
+			r.flows.acknowledge(p.Network(), header.TCP(p.TransportHeader().Slice()))
 		}
 		view := p.ToView()
 		_, _ = r.tun.Write(view.AsSlice()) // As on any network, a packet may be lost.

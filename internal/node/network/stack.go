@@ -8,12 +8,10 @@ import (
 	"math"
 	"net/netip"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
-	"gvisor.dev/gvisor/pkg/tcpip/header"
 	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 	"gvisor.dev/gvisor/pkg/waiter"
 
@@ -92,42 +90,18 @@ type stackConn struct {
 	endpoint tcpip.Endpoint
 	relay    *relay
 	socket   socket
-	filter   *filter
-}
-
-// filter says which of a container's segments a [stackConn] does not get.
-type filter struct {
-	muted, narrow atomic.Bool
-	shutAt        time.Time // Only the reader of the tun device uses it.
-}
-
-// drops reports whether a segment that came by the tun device must be dropped.
-func (r *relay) drops(s socket, segment header.TCP) bool {
-	found, known := r.filters.Load(s)
-	if !known {
-		return false
-	}
-	if len(segment.Payload()) > 0 {
-		return found.(*filter).dropsData()
-	}
-	return !segment.Flags().Intersects(newsFlags) && found.(*filter).muted.Load()
+	muted    *atomic.Bool
 }
 
 func (r *relay) newStackConn(s socket, queue *waiter.Queue, endpoint tcpip.Endpoint) stackConn {
-	c := stackConn{gonet.NewTCPConn(queue, endpoint), endpoint, r, s, new(filter)}
-	r.filters.Store(s, c.filter)
+	c := stackConn{gonet.NewTCPConn(queue, endpoint), endpoint, r, s, new(atomic.Bool)}
+	r.muted.Store(s, c.muted)
 	return c
 }
 
-type writerFunc func(data []byte) (int, error)
-
-func (write writerFunc) Write(data []byte) (int, error) { return write(data) }
-
 func (c stackConn) upload(f *flow, to *egress.Writer) (int64, error) {
 	defer context.AfterFunc(c.relay.alive, c.keepAsking)()
-	sent, err := f.buffers.copy(writerFunc(func(data []byte) (int, error) {
-		return f.doubt.send(f.outer, c, func() (int, error) { return to.Write(data) })
-	}), c.conn)
+	sent, err := f.buffers.copy(to, c.conn)
 	if err == nil && c.wasReset() && !f.endsAfter(sent) { // See [checkEnd].
 		err = unix.ECONNRESET
 	}
@@ -135,16 +109,13 @@ func (c stackConn) upload(f *flow, to *egress.Writer) (int64, error) {
 }
 
 func (c stackConn) download(f *flow) error {
-	passed, err := f.buffers.copy(writerFunc(func(data []byte) (int, error) {
-		return f.handOver(func() (int, error) { return c.conn.Write(data) })
-	}), f.outer)
+	passed, err := f.buffers.copy(handingOver{f, c.conn}, f.outer)
 	if err != nil {
 		return err
 	}
 	if err := checkEnd(f.outer, passed); err != nil {
 		return err
 	}
-	f.doubt.raise(f.outer, c)
 	_ = c.conn.CloseWrite() // If it was reset, the upload says so.
 	return nil
 }
@@ -186,7 +157,7 @@ func (c stackConn) resize(bytes int) {
 func (c stackConn) abort() { c.endpoint.Abort() }
 
 func (c stackConn) close() {
-	c.relay.filters.CompareAndDelete(c.socket, c.filter)
+	c.relay.muted.CompareAndDelete(c.socket, c.muted)
 	_ = c.conn.Close()
 }
 

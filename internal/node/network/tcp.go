@@ -55,8 +55,6 @@ type innerConn interface {
 	segments() uint64
 	// mute has it ignore at least those that bring nothing, or heed them again.
 	mute(on bool)
-	// narrow has it take only a packet or two more of what the container sends.
-	narrow() (widen func())
 	abort()
 	close()
 }

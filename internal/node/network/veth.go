@@ -148,7 +148,7 @@ type vethConn struct{ kernelEnd }
 func (c vethConn) upload(f *flow, to *egress.Writer) (int64, error) {
 	return splice(f.outer, c.conn, f.buffers, func(bytes int, write egress.WriteFunc) (int, error) {
 		f.take(bytes)
-		return f.doubt.send(f.outer, c, func() (int, error) { return to.Send(bytes, write) })
+		return to.Send(bytes, write)
 	})
 }
 
@@ -158,7 +158,6 @@ func (c vethConn) download(f *flow) error {
 		return f.handOver(func() (int, error) { return write(bytes) })
 	})
 	if err == nil {
-		f.doubt.raise(f.outer, c)
 		_ = c.conn.CloseWrite() // If it was reset, the upload says so.
 	}
 	return err
@@ -177,7 +176,7 @@ func (c vethConn) wasReset() bool {
 
 func (c vethConn) delivered(bool) bool {
 	info, err := egress.Info(c.conn)
-	return err == nil && allTaken(info)
+	return err == nil && info.Unacked == 0 && info.Notsent_bytes == 0
 }
 
 func (c vethConn) progress(*flow) uint64 {

@@ -13,3 +13,16 @@ My first try asked only whether the filter itself could write to a result. The t
 The independent test of the fixes broke that both ways: `server > >(grep result)` still lost its lines, and a queue's worker failed its task.
 
 **Test.** The stories `enclosed`, `beneath` and `pooled` of `TestALeftoverThatIsKilledFailsItsTaskUnlessItWasIdle`.
+
+## A filter with an event loop
+
+**Found by** the independent test of the fixes. In `(server | filter) &`, a filter that used `asyncio`, or waited for its own `sort` in `poll`, was still killed with the server, and exit 0 stood with no output.
+
+**Cause.** A filter was known only by the call in which its first thread waited.
+
+**Fix.** In a server's family it is also known by what it holds: its standard input is a pipe that only other members write to. It is spared with its descendants, and what it reads counts as work, as any filter's does.
+Asking for any pipe, and not only standard input, would take in each `multiprocessing` child of a server, which holds one from its parent and never ends.
+
+**Cost.** A process there that ignores the end of such an input now fails its task, as it does without the brackets.
+
+**Tests.** The stories `polling` and `polled`, and `TestWhatIsDownstreamOfAServerFollowsFromThePipesThatItHolds`.

@@ -113,6 +113,10 @@ s.listen()
 	python := func(program string) string { return "echo data >out; /usr/bin/python3 -c '" + program + "' &" }
 	const logs = "/usr/bin/python3 -c '" + listens + "while True: print(1, flush=True); time.sleep(7)' | "
 	const serves = "{ echo 1; exec /usr/bin/python3 -c '" + listens + "s.accept()'; } | "
+	const polls = `/usr/bin/python3 -c 'import os, select
+rows = b""
+while select.select([0], [], []) and (more := os.read(0, 99)): rows += more
+os.write(1, rows)'`
 	stories := map[container.ID]struct {
 		script, output, listed string
 		cause                  container.Cause // Zero for an exit that stands.
@@ -135,6 +139,8 @@ s.listen()
 		"appending":  {": >out; " + daemon("while sleep 0.2; do echo row >>out; done"), "out", "sh", stillOpen},
 		"sorted":     {"(/usr/bin/python3 -c '" + listens + "while True: print(1, flush=True); time.sleep(1)' | sort; :) &", "", "python3", stillOpen},
 		"enclosed":   {"(" + serves + "(sort >rows; cat rows); :) &", "", "python3", 0},
+		"polling":    {"(" + serves + polls + "; :) &", "", "python3", 0},
+		"polled":     {"(" + logs + polls + "; :) &", "", "python3", stillOpen},
 		"restarted":  {"while rm -f socket; do " + serves + "cat; done &", "", "python3", 0},
 		"beneath":    {python(listens + "import os\nf = os.popen(\"sort\", \"w\")\nprint(1, file=f, flush=True)\ns.accept()"), "", "python3", 0},
 		"pooled":     {python("import os\nr, w = os.pipe()\nif not os.fork(): os.read(r, 1)\nif os.fork(): os.wait()\n" + listens + "s.accept()"), "", "python3", 0},
@@ -197,7 +203,7 @@ s.listen()
 	}
 	r.expectEnd("failed", container.Exited, 42)
 	r.expectEnd("entered", container.Exited, 0)
-	for id, want := range map[container.ID]string{"filter": "a\nb\n", "enclosed": "1\n", "beneath": "1\n"} {
+	for id, want := range map[container.ID]string{"filter": "a\nb\n", "enclosed": "1\n", "polling": "1\n", "beneath": "1\n"} {
 		if _, ran := stories[id]; !ran {
 			continue
 		}

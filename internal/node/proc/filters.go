@@ -4,10 +4,12 @@ package proc
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // BytesRead returns how much a process has read, from pipes too.
@@ -63,4 +65,40 @@ func IsFilter(pid int, pace func()) bool {
 		}
 	}
 	return true
+}
+
+// Downstream returns the members whose standard input is a pipe that ends once other members are gone, and all that descend from those.
+// It goes by what they hold, so they may wait in an event loop, in another thread or for a child. The sources are no such members,
+// nor is one that only shares their input. It calls pace before each file that it looks at.
+func (f Family) Downstream(sources []int, pace func()) []int {
+	readers := map[Inode][]int{}
+	for _, pid := range f.PIDs {
+		pace()
+		if s, err := Statx(fmt.Sprintf("/proc/%d/fd/0", pid), 0); err == nil && s.Mode&unix.S_IFMT == unix.S_IFIFO {
+			readers[InodeInStatx(s)] = append(readers[InodeInStatx(s)], pid)
+		}
+	}
+	maps.DeleteFunc(readers, func(_ Inode, pids []int) bool { return overlap(pids, sources) })
+	if len(readers) == 0 {
+		return nil
+	}
+	writers := map[Inode][]int{}
+	for _, pid := range f.PIDs {
+		for file, err := range WritableFiles(pid, pace) {
+			if err == nil && readers[file] != nil {
+				writers[file] = append(writers[file], pid)
+			}
+		}
+	}
+	var fed []int
+	for pipe, pids := range writers {
+		if !overlap(pids, readers[pipe]) {
+			fed = append(fed, readers[pipe]...)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(f.PIDs), func(pid int) bool { return !overlap(f.Lineage(pid), fed) })
+}
+
+func overlap(a, b []int) bool {
+	return slices.ContainsFunc(a, func(pid int) bool { return slices.Contains(b, pid) })
 }

@@ -63,13 +63,14 @@ func (l *leftoverLooker) idle() (pids []int) {
 	if now == nil || l.halfway == nil || !now.printed.Equal(l.halfway.printed) || !maps.Equal(now.written, l.halfway.written) {
 		return nil
 	}
-	isFed := func(pid int) bool { // A filter may hold all that it has read until its input ends.
+	hasRead := func(pid int) bool { // A filter may hold all that it has read until its input ends.
 		before, was := l.halfway.read[pid]
-		return was && now.read[pid] != before && proc.AwaitsPipe(pid)
+		return was && now.read[pid] != before
 	}
 	execs := l.status().ExecSessions()
 	var fed, feedMatters bool
 	for eldest, f := range now.families {
+		var downstream []int
 		switch session, _ := unix.Getsid(eldest); { // One that has gone has none.
 		case slices.Contains(execs, session): // Its output is not the task's.
 			pids = append(pids, f.PIDs...)
@@ -77,13 +78,16 @@ func (l *leftoverLooker) idle() (pids []int) {
 		case f.CPU-l.halfway.families[eldest].CPU > idleCPU:
 			return nil
 		case l.isServer(eldest, f):
-			pids = append(pids, l.withoutFilters(f)...)
+			servers := l.servers(f)
+			downstream = f.Downstream(servers, l.pay)
+			pids = append(pids, l.withoutFilters(f, servers, downstream)...)
 		case l.onlyStandsBy(eldest, f):
 			pids = append(pids, f.PIDs...)
 		case slices.ContainsFunc(f.Childless, func(pid int) bool { return !proc.AwaitsPipe(pid) }):
 			return nil
 		}
-		fed, feedMatters = fed || slices.ContainsFunc(f.PIDs, isFed), feedMatters || l.mayPipeResult(eldest, f)
+		filters := slices.DeleteFunc(slices.Clone(f.PIDs), func(pid int) bool { return !slices.Contains(downstream, pid) && !proc.AwaitsPipe(pid) })
+		fed, feedMatters = fed || slices.ContainsFunc(filters, hasRead), feedMatters || l.mayPipeResult(eldest, f, filters)
 	}
 	if fed && feedMatters {
 		return nil
@@ -91,10 +95,21 @@ func (l *leftoverLooker) idle() (pids []int) {
 	return pids
 }
 
-// withoutFilters leaves out those of a server's own family, as in `(server | sort) &`, since they may hold output.
-func (l *leftoverLooker) withoutFilters(f proc.Family) (pids []int) {
+// servers returns the members that listen, and their ancestors.
+func (l *leftoverLooker) servers(f proc.Family) (pids []int) {
 	for _, pid := range f.PIDs {
-		if !proc.AwaitsChild(pid) && !proc.IsFilter(pid, l.pay) || proc.Listens(pid, l.pay) != proc.Deaf {
+		if proc.Listens(pid, l.pay) != proc.Deaf {
+			pids = append(pids, f.Lineage(pid)...)
+		}
+	}
+	return pids
+}
+
+// withoutFilters leaves out those of a server's own family, as in `(server | sort) &`, since they may hold output.
+func (l *leftoverLooker) withoutFilters(f proc.Family, servers, downstream []int) []int {
+	pids := slices.Clone(servers)
+	for _, pid := range f.PIDs {
+		if !slices.Contains(downstream, pid) && !proc.AwaitsChild(pid) && !proc.IsFilter(pid, l.pay) {
 			pids = append(pids, f.Lineage(pid)...)
 		}
 	}
@@ -107,11 +122,11 @@ func (l *leftoverLooker) withoutFilters(f proc.Family) (pids []int) {
 
 // mayPipeResult reports whether a family gives reason to take what passes through the leftovers' pipes for more than a server's log.
 // Any filter may feed any other. A daemon that serves nobody may be a worker, whose filter opens an output only at the end.
-func (l *leftoverLooker) mayPipeResult(eldest int, f proc.Family) bool {
+func (l *leftoverLooker) mayPipeResult(eldest int, f proc.Family, filters []int) bool {
 	if l.isServer(eldest, f) {
-		return slices.ContainsFunc(f.PIDs, func(pid int) bool { return proc.AwaitsPipe(pid) && l.mayWriteResult(pid) })
+		return slices.ContainsFunc(filters, l.mayWriteResult)
 	}
-	return l.areIdleDaemons(f.PIDs) || slices.ContainsFunc(f.PIDs, proc.AwaitsPipe) && slices.ContainsFunc(f.PIDs, l.mayWriteResult)
+	return l.areIdleDaemons(f.PIDs) || len(filters) > 0 && slices.ContainsFunc(f.PIDs, l.mayWriteResult)
 }
 
 // mayWriteResult reports whether a process can write to standard output or a named output, or might yet make one.

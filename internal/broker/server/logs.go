@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -89,17 +90,46 @@ func (s *server) readOutput(ctx context.Context, output container.Output, r *pb.
 			return nil, connect.NewError(connect.CodeNotFound, err)
 		case !errors.Is(err, store.ErrNotStored):
 			unstored = err
+		case wasStored(&record.End):
+			unstored = s.confirmAbsence(ctx)
 		}
 	}
 	response, err = s.readFromNode(ctx, record, output, r)
-	if err == nil || unstored == nil {
+	if err == nil || unstored == nil || mayStillServe(err) {
 		return response, err
 	}
-	err = fmt.Errorf("the store failed (%w), and %s", unstored, err.Error())
-	if errors.Is(unstored, store.ErrDamaged) {
-		return nil, connect.NewError(connect.CodeDataLoss, err)
+	return nil, unserved(unstored, err, time.Since(time.Unix(record.EndedAt, 0)))
+}
+
+// mayStillServe reports whether a node that refused a read was only busy, or has the output and knows that it lacks that file.
+func mayStillServe(fromNode error) bool {
+	code := connect.CodeOf(fromNode)
+	return code == connect.CodeResourceExhausted || code == connect.CodeNotFound && strings.Contains(fromNode.Error(), container.NotWritten)
+}
+
+// wasStored reports whether an end is one that a node gives only once the store has the output. A kubelet's pod, which has no
+// code here, leaves its logs with the kubelet.
+func wasStored(end *container.End) bool {
+	return end.Reason == container.Exited && end.ExitCode >= 0 && !end.OutputOnNode
+}
+
+// expiresAfter is the least age at which output is taken to expire. No lifecycle rule of S3 has a lower one.
+const expiresAfter = 24 * time.Hour
+
+// unserved is the error for output of some age that neither the store nor the node gave.
+func unserved(fromStore, fromNode error, age time.Duration) error {
+	gone := errors.Is(fromStore, store.ErrNotStored)
+	switch {
+	case gone && age >= expiresAfter:
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("the store no longer has its output, which may have expired, and %s", fromNode.Error()))
+	case gone:
+		return connect.NewError(connect.CodeDataLoss, fmt.Errorf("its output was stored %v ago and is gone from the store, and %s", age.Round(time.Second), fromNode.Error()))
 	}
-	return nil, err
+	err := fmt.Errorf("the store failed (%w), and %s", fromStore, fromNode.Error())
+	if errors.Is(fromStore, store.ErrDamaged) {
+		return connect.NewError(connect.CodeDataLoss, err)
+	}
+	return err
 }
 
 // forgotten stands in for the record of a container whose output has outlived it.

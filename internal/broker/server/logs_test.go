@@ -1,13 +1,16 @@
 package server
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/pki"
@@ -44,6 +47,54 @@ func TestOutputThatTheStoreHasDamagedIsNoOutageToWaitOut(t *testing.T) {
 		must(0, os.WriteFile(dir+"/v1/output/a/stdout", []byte(damaged), 0o600))
 		equal(t, "a read of "+damaged, connect.CodeOf(errOf(s.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "a"}))), connect.CodeDataLoss)
 	}
+}
+
+func TestOutputThatIsGoneWithItsIndexIsLostOnlyIfItWasStored(t *testing.T) {
+	c, shared := newCluster(t, 0), must(bucket.Flags{Store: t.TempDir()}.Open())
+	b := c.addBroker(func(o *Options) { o.Store = shared })
+	n, s := c.addNodes(1, nil, b)[0], c.schedule(b)
+	grant := s.grants(1)[0]
+	stories := map[string]struct {
+		end  container.End
+		want connect.Code
+	}{
+		"dropped-exit":    {container.End{Reason: container.Exited}, connect.CodeDataLoss},
+		"dropped-on-node": {container.End{Reason: container.Exited, OutputOnNode: true}, connect.CodeNotFound},
+		"dropped-pod":     {container.End{Reason: container.Exited, ExitCode: -1}, connect.CodeNotFound},
+		"dropped-kill":    {container.End{Reason: container.NodeFault}, connect.CodeNotFound},
+		"unwritten":       {container.End{Reason: container.Exited}, connect.CodeNotFound},
+		"busy":            {container.End{Reason: container.Exited}, connect.CodeResourceExhausted},
+	}
+	for id, story := range stories {
+		s.allocate(on(grant, id))
+		n.do(func() { n.Kill(container.ID(id), story.end) })
+	}
+	s.ends(len(stories))
+	read := func(id string) connect.Code {
+		return connect.CodeOf(errOf(s.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: id})))
+	}
+	c.eventually("the broker has looked at the store, and tells of the loss", func() bool { return read("dropped-exit") == connect.CodeDataLoss })
+	for id, story := range stories {
+		equal(t, id, read(id), story.want)
+	}
+}
+
+func TestOutputThatMayHaveExpiredIsNotCalledLost(t *testing.T) {
+	for age, want := range map[time.Duration]connect.Code{23 * time.Hour: connect.CodeDataLoss, 24 * time.Hour: connect.CodeNotFound} {
+		equal(t, age.String(), connect.CodeOf(unserved(store.ErrNotStored, errLinkClosed, age)), want)
+	}
+}
+
+func TestAMountThatHasJustFailedHasLostNoOutput(t *testing.T) {
+	dir := t.TempDir()
+	shared := must(bucket.Flags{Store: dir}.Open())
+	must(0, shared.Check(t.Context()))
+	s := &server{opts: Options{Store: shared}}
+	s.store.Store(&link.StoreSeen{ID: must(shared.ID(t.Context()))})
+	s.storeFault.Store(new(error))
+	equal(t, "absent from the known store", errors.Is(s.confirmAbsence(t.Context()), store.ErrNotStored), true)
+	must(0, os.Rename(dir+"/v1", dir+"/unmounted"))
+	equal(t, "absent from a bare folder", errors.Is(s.confirmAbsence(t.Context()), store.ErrNotStored), false)
 }
 
 func TestStoredOutputOutlivesItsRecordAndStaysItsPools(t *testing.T) {

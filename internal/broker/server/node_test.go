@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,8 +105,13 @@ func (n *node) Forget(id container.ID) {
 
 func (n *node) ReadLog(q link.LogQuery) (link.LogChunk, error) {
 	id, offset := q.ID, q.Offset
-	if id == "busy" {
+	switch {
+	case id == "busy":
 		return link.LogChunk{}, errors.New(link.LogsBusy)
+	case id == "unwritten":
+		return link.LogChunk{}, errors.New(container.NotWritten)
+	case strings.HasPrefix(string(id), "dropped-"):
+		return link.LogChunk{}, errors.New("it has no such log")
 	}
 	return link.LogChunk{Offset: offset, Data: []byte("output of " + id)[offset:], Pool: map[container.ID]string{"forgotten": "default", "of-other": "other"}[id]}, nil
 }

@@ -54,6 +54,18 @@ func (s *server) doubtAbsence(err error) error {
 	return err
 }
 
+// confirmAbsence returns [store.ErrNotStored] if the store that has just lacked something is the known one. A mount may have failed since the last look.
+func (s *server) confirmAbsence(ctx context.Context) error {
+	id, err := s.opts.Store.ID(ctx)
+	switch {
+	case err != nil:
+		return err
+	case s.storeFault.Load() == nil || id != s.store.Load().ID:
+		return errors.New("its id is not the one that this broker last found")
+	}
+	return s.doubtAbsence(store.ErrNotStored)
+}
+
 func (s *server) tellOfStore(v *visitor) {
 	if seen := s.store.Load(); seen != v.store {
 		v.store = seen

@@ -122,14 +122,18 @@ func TestAnEndThatComesTwiceUsesOneRetry(t *testing.T) {
 }
 
 func TestUsageIsSplitAtMidnight(t *testing.T) {
-	w := newWorld(t, 1)
-	w.submitJob(&pb.Job{Tasks: 1})
-	w.settle()
-	w.SetClock(w.now, time.Unix(0, 0).AddDate(0, 0, 20_000).Add(time.Hour))
-	w.endUsing(w.running()[0], container.Exited, 0, 4*time.Hour)
-	w.settle()
-	if delivered, _ := w.usageByDay(); math.Abs(delivered[19_999]-3) > 0.01 || math.Abs(delivered[20_000]-1) > 0.01 {
-		t.Fatal(delivered)
+	for _, dated := range []bool{true, false} {
+		w := newWorld(t, 1)
+		w.submitJob(&pb.Job{Tasks: 1})
+		w.settle()
+		w.SetClock(w.now, time.Unix(0, 0).AddDate(0, 0, 20_000).Add(time.Hour))
+		if w.endUsing(w.running()[0], container.Exited, 0, 4*time.Hour); !dated {
+			w.ends[len(w.ends)-1].EndedAt = 0
+		}
+		w.settle()
+		if delivered, _ := w.usageByDay(); math.Abs(delivered[19_999]-3) > 0.01 || math.Abs(delivered[20_000]-1) > 0.01 {
+			t.Errorf("the ledger knows when it ended: %v, and the days have %v", dated, delivered)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/klauspost/compress/zstd"
@@ -32,7 +33,11 @@ func TestAQueueTakesUpTheNewFormatOnceNoVoterIsOlderAndKeepsIt(t *testing.T) {
 		t.Errorf("beside an older voter it writes %d before the change, and %d after", before, after)
 	}
 	s := alone(t, pkitest.New(t), copyOf(t, "testdata/0.3.0"), false)
-	<-s.term.Load().marked
+	select {
+	case <-s.term.Load().marked:
+	case <-time.After(time.Minute):
+		t.Fatal("its look at old cancels holds the format back for good")
+	}
 	s.add("", queuetest.JobSpec()(0))
 	if format := s.replica.head.Load().GetFormat(); format <= store.Format2 {
 		t.Errorf("its database and its snapshots have format %d, which older releases open", format)

@@ -162,7 +162,7 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 	switch {
 	case t == nil: // It keeps its room, and is left to finish.
 		if queue, id := TaskOf(r.ID); queue == c.queue {
-			c.strays[id] = r
+			c.addStray(id, r)
 			c.heedFinalCancel(r)
 		}
 		return
@@ -173,7 +173,7 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 		return
 	}
 	if c.heedCancel(t, r); t.phase == collecting {
-		c.strays[t.id] = r
+		c.addStray(t.id, r)
 		return
 	}
 	c.excuse(t)
@@ -203,7 +203,9 @@ func (c *Core) leaveSession() {
 	c.read = c.Mark().Read
 	c.word, c.session, c.stops, c.cancelledJobs, c.later = "", nil, nil, nil, nil
 	c.finder, c.hindsight, c.early = session.Finder{}, hindsight{}, early{}
-	clear(c.strays)
+	for _, id := range slices.Sorted(maps.Keys(c.strays)) {
+		c.dropStray(id)
+	}
 	clear(c.finalCancels)
 	c.dropPicks()
 	c.leaveGroups()

@@ -134,6 +134,7 @@ func (c *Core) judgeAhead(now mono.Time) {
 		c.markOvertaken(a)
 		for _, e := range a.ends {
 			c.inTurn(now, func(now mono.Time) {
+				c.forgetStray(e.ID) // An earlier one of these ends may have made it one.
 				if t := c.taskOf(e.ID); t != nil {
 					e.early = (e.early || isEarly) && (outcome(e.End) != Cancelled || isOwnStop(e.Record) && !t.cancelling)
 					c.countEnd(now, t, e.ending)

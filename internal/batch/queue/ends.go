@@ -94,7 +94,7 @@ func (c *Core) countEnd(now mono.Time, t *task, e ending) {
 		return
 	}
 	if !present && t.Container != "" {
-		c.strays[t.id] = &container.Record{ID: t.Container, Node: t.Node}
+		c.addStray(t.id, &container.Record{ID: t.Container, Node: t.Node})
 	}
 	t.Last, t.Node = r.ID, r.Node
 	if !c.awaitPeers(t) {

@@ -31,7 +31,8 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 		return c.explainGroup(now, t)
 	case t.phase == capped:
 		return pb.WaitReason_WAIT_REASON_MAX_RUNNING, fmt.Sprintf(
-			"its job runs at most %d tasks at once: %d run, and %d more are in line", t.job.slots.limit, t.job.running, t.job.slots.taken-min(t.job.running, t.job.slots.taken))
+			"its job runs at most %d tasks at once: %d run, and %d more are in line", t.job.slots.limit, t.job.running+t.job.slots.strays,
+			t.job.slots.taken-min(t.job.running, t.job.slots.taken))
 	case c.fitsNowhere(now, t):
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, c.explainSmallPages(now, t)
 	case c.explainHeld(now, t) != "":

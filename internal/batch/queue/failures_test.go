@@ -75,6 +75,33 @@ func TestATaskThatWaitsForItsRetryLeavesItsSlotAndTakesNoOtherAfterAFailover(t *
 	w.wantRunning(job + 1)
 }
 
+func TestTheContainersOfALostRetryHoldTheirJobsSlots(t *testing.T) {
+	w := newStoredWorld(t, 6)
+	job := w.array(6, func(m *pb.SubmitJobRequest) { m.MaxRunning = 2 })
+	w.settle()
+	w.exit(1, job, job+1)
+	w.settle()
+	restore := w.backUpQueue()
+	must(0, w.retry(job))
+	w.settle()
+	w.exit(0, job+2, job+3)
+	w.settle()
+	w.wantRunning(job, job+1)
+	first := w.task(job).Container
+	restore()
+	w.settle()
+	w.wantRunning(job, job+1)
+	w.wantWhy(job+4, pb.WaitReason_WAIT_REASON_MAX_RUNNING, "2 run, and 0 more")
+	w.end(first, container.Exited, 1)
+	w.settle()
+	w.wantRunning(job+1, job+4)
+	must(0, w.retry(job))
+	w.settle()
+	w.wantRunning(job+1, job+4)
+	w.exit(0, job+1, job+4)
+	w.wantRunning(job, job+5)
+}
+
 func TestARangeGivesEachTaskItsIndex(t *testing.T) {
 	w := newStoredWorld(t, 2)
 	w.array(2, func(m *pb.SubmitJobRequest) { m.FirstIndex, m.Spec.Outputs = 5, []string{"part-{index}"} })

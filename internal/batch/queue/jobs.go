@@ -50,6 +50,7 @@ type jobs struct {
 	missing    int    // The tasks that their chores are yet to add.
 	reviving   []*job // In the order of their turns. Some may be done.
 	reranking  []rerank
+	limited    []*job // Those that have slots, by id.
 	unfilled   []*slots
 }
 
@@ -68,7 +69,7 @@ func (c *Core) openJob(row *pb.JobRow) *job {
 		j.group = &group{job: j}
 		c.allGroups = append(c.allGroups, j.group)
 	} else if limit := m.GetMaxRunning(); limit > 0 {
-		j.slots = &slots{limit: limit}
+		c.openSlots(j, limit)
 	}
 	c.open[j.ID] = j
 	c.withdrawVerdict(j.ID)
@@ -82,6 +83,7 @@ func (c *Core) openJob(row *pb.JobRow) *job {
 
 func (c *Core) closeJob(j *job) {
 	delete(c.open, j.ID)
+	c.closeSlots(j)
 	if j.group != nil {
 		c.allGroups = slices.DeleteFunc(c.allGroups, func(g *group) bool { return g == j.group })
 	}

@@ -69,6 +69,15 @@ func (w *world) wantTrueCounts() {
 			w.t.Fatalf("a workload has %+v, and counts %+v", *want, got)
 		}
 	}
+	for _, j := range w.open {
+		var strays uint32
+		for id := range w.strays {
+			strays += uint32(oneIf(id >= j.ID && id < j.ID+TaskID(j.row.GetJob().GetTasks())))
+		}
+		if j.slots != nil && j.slots.strays != strays {
+			w.t.Fatalf("a job has %d strays, and counts %d", strays, j.slots.strays)
+		}
+	}
 	for j, tasks := range underway {
 		if j.slots != nil && j.slots.taken != slots[j] {
 			w.t.Fatalf("a job's tasks have %d slots, and it counts %d", slots[j], j.slots.taken)

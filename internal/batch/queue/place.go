@@ -101,6 +101,9 @@ func (c *Core) Answered(now mono.Time, answer *api.Answer) {
 }
 
 func (c *Core) takeAnswer(now mono.Time, answer *api.Answer) {
+	if answer.Outcome != api.Acknowledged { // It may have no record, and then no end.
+		c.forgetStray(answer.ID)
+	}
 	t := c.taskOf(answer.ID)
 	switch {
 	case t == nil || t.Container != answer.ID:

@@ -7,8 +7,21 @@ import (
 
 // strays has this queue's unfinished containers whose tasks can't own one, as they are final, unknown, or having their output
 // read. A queue finds them if it was restored, or had not stored that some output was lost. Each becomes its task's own if that
-// is to run again, and is stopped if that ends or is cancelled.
+// is to run again, and is stopped if that ends or is cancelled. Until then it counts against its job's max_running.
 type strays map[TaskID]*container.Record
+
+func (c *Core) addStray(id TaskID, r *container.Record) {
+	if c.strays[id] == nil {
+		c.countStray(id, 1)
+	}
+	c.strays[id] = r
+}
+
+// dropStray is for a task that has one.
+func (c *Core) dropStray(id TaskID) {
+	delete(c.strays, id)
+	c.countStray(id, -1)
+}
 
 func (c *Core) stopStray(id TaskID, why container.StopReason) {
 	if stray := c.strays[id]; stray != nil {
@@ -27,17 +40,17 @@ func (c *Core) adoptStray(now mono.Time, t *task) bool {
 	default:
 		c.adopt(now, stray)
 	}
-	delete(c.strays, t.id)
+	c.dropStray(t.id)
 	return true
 }
 
-// forgetStray takes the end of any container.
+// forgetStray takes the end or the refusal of any container.
 func (c *Core) forgetStray(id container.ID) {
 	if len(c.strays) == 0 {
 		return
 	}
 	if _, task := TaskOf(id); c.strays[task] != nil && c.strays[task].ID == id {
-		delete(c.strays, task)
+		c.dropStray(task)
 	}
 }
 

@@ -89,6 +89,14 @@ func TestLentPodsShowTheirOwnResultsAndNoOthers(t *testing.T) {
 	}
 }
 
+// followAsAnAgent runs the part of an agent that talks to the API server. To it, each of the node's pods is over.
+func (r *lentRig) followAsAnAgent(node string) {
+	var agent sync.WaitGroup
+	r.t.Cleanup(agent.Wait)
+	source := kubelet.New(kubelet.Config{API: r.API, Node: node, StateDir: r.t.TempDir(), RunDir: r.t.TempDir(), ReadOnly: true, Log: slog.Default()})
+	agent.Go(func() { source.Run(r.t.Context()) })
+}
+
 func TestLentPodsMakeWayForAServiceWhileNoAdapterAnswers(t *testing.T) {
 	r, adapter := newLentPool(t, 1)
 	r.Apply(lentPod("victim", "10Mi", "labels: {app: victim}, finalizers: [test/keep],", ""))
@@ -97,10 +105,7 @@ func TestLentPodsMakeWayForAServiceWhileNoAdapterAnswers(t *testing.T) {
 	r.kubelets.down = node
 	r.kubelets.mu.Unlock()
 	adapter.Kill()
-	var agent sync.WaitGroup
-	t.Cleanup(agent.Wait)
-	source := kubelet.New(kubelet.Config{API: r.API, Node: node, StateDir: t.TempDir(), RunDir: t.TempDir(), ReadOnly: true, Log: slog.Default()})
-	agent.Go(func() { source.Run(t.Context()) })
+	r.followAsAnAgent(node)
 	kubetest.Start(t, "kube-scheduler", "--kubeconfig", r.Kubeconfig, "--leader-elect=false", "--secure-port=0")
 	r.Apply(lentPod("service", "10Mi", `labels: {sublet.example/lent: "false"},`, `affinity: {podAntiAffinity: {requiredDuringSchedulingIgnoredDuringExecution:
   [{topologyKey: kubernetes.io/hostname, labelSelector: {matchLabels: {app: victim}}}]}},`))

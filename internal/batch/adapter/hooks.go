@@ -85,6 +85,7 @@ func (h hooks) serve(ctx context.Context, evictions *webhook.Evictions) error {
 	mux.Handle("POST /mutate", o.Webhook)
 	mux.Handle("POST /ends", webhook.Ends)
 	mux.Handle("POST /evictions", evictions)
+	mux.Handle("POST /probes", webhook.Probes)
 	mux.Handle("/extender/", h.leaderOnly(http.StripPrefix("/extender", extender.Handler(h))))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	server := &http.Server{

@@ -32,6 +32,9 @@ var Ends = mutation(func(request *admissionv1.AdmissionRequest, pod *corev1.Pod)
 	return nil
 })
 
+// Probes answers the reviews by which an agent learns whether the API server reaches an adapter.
+var Probes = mutation(func(*admissionv1.AdmissionRequest, *corev1.Pod) error { return nil })
+
 // holdBack keeps of a status only that it came. The kubelet sends it again for as long as the pod shows another.
 func holdBack(pod, old *corev1.Pod) {
 	var names []string

@@ -93,6 +93,7 @@ func (s *Source) Listed(pods []*corev1.Pod) {
 		}
 		clear(s.once)
 		clear(s.stopped)
+		clear(s.reviewed)
 		for _, p := range pods {
 			s.setLocked(p, summarize(p))
 		}
@@ -101,25 +102,28 @@ func (s *Source) Listed(pods []*corev1.Pod) {
 }
 
 // Changed implements [kubeapi.PodSink].
-func (s *Source) Changed(p *corev1.Pod) { s.set(p, summarize(p)) }
+func (s *Source) Changed(p *corev1.Pod) {
+	summary := summarize(p)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.setLocked(p, summary)
+}
 
 // Deleted implements [kubeapi.PodSink].
 func (s *Source) Deleted(p *corev1.Pod) {
 	last := summarize(p)
 	last.Left = true
-	s.set(p, last)
-}
-
-func (s *Source) set(p *corev1.Pod, summary pod) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.setLocked(p, summary)
+	s.setLocked(p, last)
+	delete(s.reviewed, uidOf(p))
 }
 
 func (s *Source) setLocked(p *corev1.Pod, summary pod) {
 	uid := uidOf(p)
 	s.noteRestartsLocked(p, summary)
 	s.noteStoppedLocked(p, summary)
+	s.noteReviewedLocked(p, summary)
 	if _, seen := s.placed[uid]; summary.Left || summary.Lent || p.DeletionTimestamp != nil {
 		delete(s.placed, uid)
 	} else if !seen {

@@ -75,11 +75,12 @@ type Source struct {
 	known memory
 	dirty bool
 	// placed has the pods that are bound here and not on their way out: true until this Source has seen their cgroup.
-	placed  map[string]bool
-	once    map[string]error // By UID: see RunsOnce.
-	stopped map[string]*stoppedPod
-	changed func()
-	groups  []podGroup // As of the last Find.
+	placed   map[string]bool
+	once     map[string]error // By UID: see RunsOnce.
+	stopped  map[string]*stoppedPod
+	reviewed map[string]reviewedPod
+	changed  func()
+	groups   []podGroup // As of the last Find.
 }
 
 // New returns a Source that starts from what an earlier one has kept.
@@ -87,7 +88,7 @@ func New(cfg Config) *Source {
 	cfg.proc = cmp.Or(cfg.proc, "/proc")
 	s := &Source{
 		cfg: cfg, warn: rate.Sometimes{Interval: 10 * time.Minute},
-		placed: map[string]bool{}, once: map[string]error{}, stopped: map[string]*stoppedPod{}, changed: func() {},
+		placed: map[string]bool{}, once: map[string]error{}, stopped: map[string]*stoppedPod{}, reviewed: map[string]reviewedPod{}, changed: func() {},
 		pods: tree{top: cfg.Parent, skip: cfg.Batch}, elsewhere: tree{top: cfg.Machine, skip: cfg.Batch},
 	}
 	var err error
@@ -113,6 +114,7 @@ func (s *Source) Run(ctx context.Context) {
 		here := kubeapi.Selector{Fields: nodeField + "=" + s.cfg.Node}
 		following.Go(func() { s.cfg.API.FollowPods(ctx, here, kubeapi.Cached, watchPatience, s) })
 		following.Go(func() { tick.Every(ctx, time.Second, func() { s.finishStopped(ctx, time.Now()) }) })
+		following.Go(func() { s.followSilence(ctx) })
 	}
 	for ctx.Err() == nil {
 		select {

@@ -32,6 +32,10 @@ spec:
     # A kubelet repeats a success that the webhook has failed, for as long as the pod stays.
     - expression: "!variables.changed || oldObject.status.phase != 'Failed' || object.status.phase != 'Succeeded' || has(object.metadata.deletionTimestamp)"
       message: the lent pod has failed, since it exited only after it was told to stop
+    - expression: >-
+        !variables.changed || !{{ include "sublet.adapterSilent" . }} ||
+        !({{ include "sublet.notItsOwnResult" . | replace "\n" " " }} || {{ include "sublet.successUnderADiskLimit" . | replace "\n" " " }})
+      message: an adapter must review the lent pod's end, and none answers
     # The webhook for ends takes work that shows as done to have come before the deletion, and the newest generation to be the deletion's.
     - expression: >-
         !variables.changed || !has(oldObject.metadata.deletionTimestamp) || object.status.phase in ['Failed', 'Succeeded'] ||

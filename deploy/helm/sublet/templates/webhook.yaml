@@ -40,7 +40,7 @@ clientConfig:
 admissionReviewVersions: [v1]
 sideEffects: None
 failurePolicy: Fail
-timeoutSeconds: 5
+timeoutSeconds: {{ eq $path "/probes" | ternary 2 5 }}
 reinvocationPolicy: IfNeeded
 {{- end }}
 {{- /* A success after a notice. */}}
@@ -62,6 +62,22 @@ kubelet sends one status at a time, so services' would wait behind each call.
 object.status.?reason.orValue('') == '' && (object.status.phase in ['Failed', 'Succeeded'] ? {{ include "sublet.killed" . }} :
 object.spec.restartPolicy == 'Never' && {{ include "sublet.anyKilled" "object.status.?containerStatuses.orValue([])" }}) &&
 !{{ include "sublet.statuses" . }}.exists(c, c.state.?terminated.?message.orValue('').startsWith('sublet-stopped: '))
+{{- end }}
+{{- define "sublet.notItsOwnResult" -}}
+oldObject.status.phase != 'Succeeded' && oldObject.spec.schedulerName == 'lent.sublet.example' && (
+{{ include "sublet.endedByKubelet" . }} ? oldObject.status.phase != 'Failed' || has(object.metadata.deletionTimestamp) :
+has(object.metadata.deletionTimestamp) ? {{ include "sublet.cutShort" . }} : {{ include "sublet.lostForGood" . }})
+{{- end }}
+{{- /* A deletion is left alone, since a service may be waiting for it while no adapter is up. */}}
+{{- define "sublet.successUnderADiskLimit" -}}
+object.status.phase == 'Succeeded' && !(oldObject.status.phase in ['Failed', 'Succeeded']) &&
+oldObject.spec.schedulerName == 'lent.sublet.example' && !has(object.metadata.deletionTimestamp) && (
+(object.spec.containers + object.spec.?initContainers.orValue([])).exists(c, c.?resources.?limits[?'ephemeral-storage'].hasValue()) ||
+object.spec.?volumes.orValue([]).exists(v, v.?emptyDir.?sizeLimit.hasValue() && v.emptyDir.?medium.orValue('') == ''))
+{{- end }}
+{{- /* The pod's agent has found that calls time out. The policy then refuses what the webhooks would have reviewed. */}}
+{{- define "sublet.adapterSilent" -}}
+oldObject.status.?conditions.orValue([]).exists(c, c.type == 'sublet.example/AdapterSilent' && c.status == 'True')
 {{- end }}
 {{- $hook := include "sublet.hook" (list . "/mutate" (get $tls "ca.crt")) }}
 # The API server itself picks the pods that asked, so a webhook that is down holds up no other.
@@ -99,22 +115,19 @@ webhooks:
     matchConditions:
       - name: not-the-pods-own-result
         expression: >-
-          oldObject.status.phase != 'Succeeded' && oldObject.spec.schedulerName == 'lent.sublet.example' && (
-          {{ include "sublet.endedByKubelet" . | replace "\n" " " }} ? oldObject.status.phase != 'Failed' || has(object.metadata.deletionTimestamp) :
-          has(object.metadata.deletionTimestamp) ?
-          {{ include "sublet.cutShort" . | replace "\n" " " }} :
-          {{ include "sublet.lostForGood" . | replace "\n" " " }})
+          {{ include "sublet.notItsOwnResult" . | replace "\n" " " }} && !{{ include "sublet.adapterSilent" . }}
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods/status], operations: [UPDATE]}]
     {{- include "sublet.hook" (list . "/ends" (get $tls "ca.crt")) | nindent 4 }}
-  # A deletion is left alone, since a service may be waiting for it while no adapter is up.
   - name: evictions.sublet.example
     objectSelector: {matchLabels: {sublet.example/lent: "true"}}
     matchConditions:
       - name: a-success-under-a-limit-on-disk
         expression: >-
-          object.status.phase == 'Succeeded' && !(oldObject.status.phase in ['Failed', 'Succeeded']) &&
-          oldObject.spec.schedulerName == 'lent.sublet.example' && !has(object.metadata.deletionTimestamp) && (
-          (object.spec.containers + object.spec.?initContainers.orValue([])).exists(c, c.?resources.?limits[?'ephemeral-storage'].hasValue()) ||
-          object.spec.?volumes.orValue([]).exists(v, v.?emptyDir.?sizeLimit.hasValue() && v.emptyDir.?medium.orValue('') == ''))
+          {{ include "sublet.successUnderADiskLimit" . | replace "\n" " " }} && !{{ include "sublet.adapterSilent" . }}
     rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods/status], operations: [UPDATE]}]
     {{- include "sublet.hook" (list . "/evictions" (get $tls "ca.crt")) | nindent 4 }}
+  - name: probes.sublet.example
+    objectSelector: {matchLabels: {sublet.example/lent: "true"}}
+    matchConditions: [{name: a-dry-run-that-changes-nothing, expression: "request.?dryRun.orValue(false) && object.status == oldObject.status"}]
+    rules: [{apiGroups: [""], apiVersions: [v1], resources: [pods/status], operations: [UPDATE]}]
+    {{- include "sublet.hook" (list . "/probes" (get $tls "ca.crt")) | nindent 4 }}

@@ -21,7 +21,7 @@ import (
 
 func TestLentPodsShowTheirOwnResultsAndNoOthers(t *testing.T) {
 	r, adapter := newLentPool(t, 1)
-	for _, name := range []string{"succeeded", "failed", "warned", "lost", "late", "killed", "half", "flushing", "evicted"} {
+	for _, name := range []string{"succeeded", "failed", "warned", "lost", "late", "killed", "half", "flushing", "evicted", "escorted"} {
 		r.Apply(lentPod(name, "10Mi", "", ""))
 		r.awaitRunning(name)
 	}
@@ -76,6 +76,11 @@ func TestLentPodsShowTheirOwnResultsAndNoOthers(t *testing.T) {
 
 	adapter.Kill()
 	r.expectRefused("", "the lent pod has failed", evict...)
+	r.Kubectl("patch", "pod/escorted", "--subresource=status", "-p", `{"status": {"phase": "Succeeded",
+	  "initContainerStatuses": [{"name": "sidecar", "state": {"terminated": {"exitCode": 255, "reason": "Unknown"}}}]}}`)
+	if r.Get("pod/escorted", phase) != "Succeeded" {
+		t.Error("a success does not show, since the runtime has lost the exit code of a sidecar")
+	}
 	reclaim("late")
 	r.expectRefused("", "is being deleted", "patch", "pod/late", "-p", `{"spec": {"activeDeadlineSeconds": 999}}`)
 	if show("late", corev1.PodSucceeded, corev1.ContainerStateTerminated{}); r.Get("pod/late", phase) != "Succeeded" {

@@ -77,8 +77,13 @@ request.userInfo.username.matches('^system:serviceaccount:{{ .Release.Namespace 
 {{- define "sublet.killed" -}}
 {{ include "sublet.statuses" . | include "sublet.anyKilled" }}
 {{- end }}
+{{- /* A sidecar's lost exit code is no part of a success. */}}
 {{- define "sublet.statuses" -}}
-(object.status.?containerStatuses.orValue([]) + object.status.?initContainerStatuses.orValue([]))
+(object.status.?containerStatuses.orValue([]) + object.status.?initContainerStatuses.orValue([]).filter(c, {{ include "sublet.bearsOnTheResult" . | replace "\n" " " }}))
+{{- end }}
+{{- define "sublet.bearsOnTheResult" -}}
+object.status.phase != 'Succeeded' || !c.state.?terminated.?reason.orValue('').endsWith('Unknown') ||
+c.state.terminated.?message.orValue('').startsWith('sublet-stopped: ')
 {{- end }}
 {{- define "sublet.anyKilled" -}}
 {{ . }}.filter(c, has(c.state.terminated)).map(c, c.state.terminated).exists(e, {{ include "sublet.isKill" . | replace "\n" " " }})

@@ -94,6 +94,27 @@ func TestLentPodsShowTheirOwnResultsAndNoOthers(t *testing.T) {
 	}
 }
 
+// A Job with no podFailurePolicy counts a pod as failed once it is being deleted.
+func TestLentPodsWhoseWorkIsDoneAreNotDeletedForAKillOfTheirSidecars(t *testing.T) {
+	r, _ := newLentPool(t, 1)
+	r.Apply(lentPod("done", "10Mi", "", "") + lentPod("busy", "10Mi", "", "") + lentPod("unreported", "10Mi", "", ""))
+	node := r.awaitRunning("busy")
+	for _, name := range []string{"done", "unreported"} {
+		r.awaitRunning(name)
+		r.Kubectl("patch", "pod/"+name, "--subresource=status", "-p", `{"status": {"containerStatuses": [{"name": "main", "state": {"terminated": {"exitCode": 0}}}]}}`)
+	}
+	agent := kubelet.New(kubelet.Config{API: r.API, Node: node, StateDir: t.TempDir(), Log: slog.Default()})
+	kubetest.Must(t, agent.GiveNotice(t.Context(), "default", "done", string(r.kubelets.last("done").UID), container.End{Reason: container.Drained}))
+	r.operate("", "drain", node, "--within=0s")
+	r.awaitDisrupted("busy")
+	r.Kubectl("patch", "pod/done", "--subresource=status", "-p", `{"status": {"phase": "Succeeded",
+	  "initContainerStatuses": [{"name": "sidecar", "state": {"terminated": {"exitCode": 137, "message": "`+lentpod.KillMarker+`drained"}}}]}}`)
+	r.awaitDisrupted("unreported") // Its kubelet has had its turn.
+	if got := r.Get("pod/done", phase+"}{.metadata.deletionTimestamp"); got != "Succeeded" {
+		t.Errorf("a pod whose work was done shows %q", got)
+	}
+}
+
 // followAsAnAgent runs the part of an agent that talks to the API server. To it, each of the node's pods is over.
 func (r *lentRig) followAsAnAgent(node string) {
 	var agent sync.WaitGroup

@@ -133,6 +133,8 @@ func (t *term) report(ctx context.Context, o *object, next plan) error {
 		if err := t.stillLeads(ctx); err != nil {
 			return err
 		}
+	case next.stage == ended && next.finalFor < t.kubeletsWord:
+		return t.wrote(o, t.api.DisruptUnlessDone(ctx, o.Namespace, o.Name, o.UID, end))
 	}
 	return t.wrote(o, t.api.Disrupt(ctx, o.Namespace, o.Name, o.UID, end))
 }

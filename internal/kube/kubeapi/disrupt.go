@@ -38,6 +38,17 @@ func (c *Client) Disrupt(ctx context.Context, namespace, name string, uid types.
 	return c.whileUnfinished(ctx, namespace, name, uid, func(pod *corev1.Pod) error { return c.disruptVersion(ctx, pod, why) })
 }
 
+// DisruptUnlessDone is Disrupt, but also leaves a pod of which only sidecars still run. Its kubelet is stopping those already, and a Job
+// would count the deletion as a failure.
+func (c *Client) DisruptUnlessDone(ctx context.Context, namespace, name string, uid types.UID, why container.End) error {
+	return c.whileUnfinished(ctx, namespace, name, uid, func(pod *corev1.Pod) error {
+		if workDone(pod) {
+			return nil
+		}
+		return c.disruptVersion(ctx, pod, why)
+	})
+}
+
 // whileUnfinished gives write the newest version of a pod, again after each conflict, unless the pod is gone or has finished.
 func (c *Client) whileUnfinished(ctx context.Context, namespace, name string, uid types.UID, write func(*corev1.Pod) error) error {
 	return retry.RetryOnConflict(retry.DefaultRetry, func() error {

@@ -65,9 +65,9 @@ func (s *Source) RunsOnce(uid string) (once bool, lost error) {
 	return once, lost
 }
 
-// GiveNotice deletes a lent pod, with the reason.
+// GiveNotice deletes a lent pod, with the reason, unless its work is done.
 func (s *Source) GiveNotice(ctx context.Context, namespace, name, uid string, why container.End) error {
-	return s.cfg.API.Disrupt(ctx, namespace, name, types.UID(uid), why)
+	return s.cfg.API.DisruptUnlessDone(ctx, namespace, name, types.UID(uid), why)
 }
 
 // RecordLastOutput puts the end of a killed lent pod's output in an event.

@@ -19,11 +19,13 @@ spec:
     - {name: changed, expression: "variables.lent && request.operation == 'UPDATE'"}
     - {name: killed, expression: {{ include "sublet.killed" . | quote }}}
   validations:
-    # The kubelet may not show a kill until the adapter has said why and deleted the pod, unless it has a reason of its own. It tries
-    # again by itself. The phase must be final too: Spark counts a dead container in a Running pod as its own failure, deleted or not.
+    # The kubelet may not show a kill until the adapter has said why and deleted the pod, unless it has a reason of its own, or the
+    # kill took only sidecars of work that was done. It tries again by itself. The phase must be final too: Spark counts a dead container
+    # in a Running pod as its own failure, deleted or not.
     - expression: >-
         !variables.changed || request.?subResource.orValue('') != 'status' || !variables.killed || object.status.?reason.orValue('') != '' ||
-        has(object.metadata.deletionTimestamp) && object.status.phase in ['Failed', 'Succeeded']
+        has(object.metadata.deletionTimestamp) && object.status.phase in ['Failed', 'Succeeded'] ||
+        object.status.phase == 'Succeeded' && {{ include "sublet.workDone" "oldObject" }}
       message: Sublet has not yet said why this pod ended
     - expression: "!variables.changed || request.?subResource.orValue('') != 'resize'"
       message: "Sublet can't honour a change of spec.containers[*].resources (a lent pod keeps the size at which it was admitted)"

@@ -30,4 +30,16 @@ For the same reason the gate now guards containers under `Never` too.
 
 **Cost.** A pod under `OnFailure` that truly fails while containerd is down is replaced, and not restarted. The plugin hears of every container's exit. During an outage it has one stopped process and two files for each container.
 
-**Tests.** `TestAContainerThatMayHaveSucceededUnseenIsNotRestarted`, `TestAPlaceholderNeverRunsAndGoesWhenItIsNotWanted`, `TestOutputThatTheRuntimeWillNeverReadEndsTheNewestLog`, and `TestEndsThatAreNotAPodsOwn`, which also shows what is left.
+## Three more ways
+
+The independent test of lent pods found these, each with containerd stopped and no other fault.
+
+| Case | Cause | Outcome |
+| --- | --- | --- |
+| A pod that had succeeded was deleted, since its sidecar had exited too | The chart held back any status with a lost code, even a sidecar's | Fixed. A sidecar's lost code does not hold back a success. `TestLentPodsShowTheirOwnResultsAndNoOthers` shows it |
+| A pod with `shareProcessNamespace` succeeds, and runs again | From the code, and not traced: the shim kills all of the cgroup at the exit of a container that has no PID namespace of its own, and so the placeholder | Open, and not tried. A new placeholder would have to join before systemd removes the empty scope |
+| A pod under `OnFailure` fails, and is deleted | The code is kept, but containerd tells its plugins nothing of an exit that it finds as it starts. The gate then can't rule out a success | Open, and not tried. The gate would have to ask the runtime for the code, from within the runtime's own call |
+
+## Tests
+
+`TestAContainerThatMayHaveSucceededUnseenIsNotRestarted`, `TestAPlaceholderNeverRunsAndGoesWhenItIsNotWanted`, `TestOutputThatTheRuntimeWillNeverReadEndsTheNewestLog`, and `TestEndsThatAreNotAPodsOwn`, which also shows what is left.

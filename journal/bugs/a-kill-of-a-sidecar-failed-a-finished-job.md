@@ -1,0 +1,11 @@
+# A kill of a sidecar failed a Job whose success already showed
+
+**Found by** the independent test of lent pods. A pod's main container had exited with 0, and the node was drained while its sidecar was stopping. A default Job ran the work again, and one with `backoffLimit: 0` failed.
+
+**Cause.** The notice, or the report of the kill, deleted the pod. A Job with no `podFailurePolicy` counts a pod as failed once it is being deleted, so the success that followed came too late.
+
+**Fix.** Neither deletes a pod that shows its work as done, and the policy lets such a pod's success through with a killed sidecar. The adapter still deletes it if its kubelet gives no result in time.
+
+**Left.** A deletion by anything else, such as a preemption or the chart's removal, still counts, as it does for an ordinary pod.
+
+**Test.** `TestLentPodsWhoseWorkIsDoneAreNotDeletedForAKillOfTheirSidecars`.

@@ -8,9 +8,9 @@
 
 **Fix.** A sample says how much could start behind a hook, and the bound leaves that out too. In the same case, once, batch had at most 254 MiB dirty and the service waited 2 ms.
 
-**Cost.** Under a hooked wildcard, any memory can be claimed. There batch may now have only half of the reserve dirty, however empty the node is.
+**Cost.** Under a hooked wildcard, and beside a kubelet, any memory can be claimed. There batch may now have only half of the reserve dirty, however empty the node is.
 So it writes at its disk's speed, and [a task that rewrites a larger file crawls](rewritten-file-crawls.md).
 
 **Left.** A service that only its hook names can't be foreseen. From the code, the bounds on clean cache and on names still count on what a held service could claim.
 
-**Tests.** `TestBatchsDirtyPagesFitWhatNoServiceCanClaim`, `TestTheMemoryThatCouldStartBehindAHookIsKnown`.
+**Tests.** `TestBatchsDirtyPagesFitWhatNoServiceCanClaim`, `TestTheMemoryThatCouldStartBehindAHookIsKnown`, `TestAnyPodMayStartUnheldUnlessThePluginIsConnected`.

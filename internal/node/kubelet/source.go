@@ -173,7 +173,9 @@ func (s *Source) Find() (found linux.Findings, err error) {
 	}
 	groups, watch := s.pods.list()
 	found.Services, found.Watch, found.Closed = s.services(groups), watch, s.otherDiskFull(limits)
-	if !linux.NRIConnected(s.cfg.RunDir) {
+	if linux.NRIConnected(s.cfg.RunDir) {
+		found.Hooked = s.cfg.Capacity.Memory
+	} else {
 		found.Unhooked = []linux.Unhooked{{Name: "a pod", Request: s.cfg.Capacity, Fix: nriFix}}
 	}
 	return found, nil

@@ -166,6 +166,9 @@ func TestAnyPodMayStartUnheldUnlessThePluginIsConnected(t *testing.T) {
 		if got := m.find(s).Unhooked; connected != (len(got) == 0) || !connected && got[0].Request != capacity {
 			t.Errorf("connected is %v, and unhooked are %+v", connected, got)
 		}
+		if got := m.find(s).Hooked; connected != (got == capacity.Memory) {
+			t.Errorf("connected is %v, and %v could start behind the plugin", connected, got)
+		}
 	}
 }
 

@@ -93,6 +93,7 @@
 - [A long fault of the store cost a checkpoint](a-long-store-fault-cost-a-checkpoint.md)
 - [A long stream lost its start](a-long-stream-lost-its-start.md)
 - [A lost mark cost a running attempt its save](a-lost-mark-cost-a-running-attempt-its-save.md)
+- [A restore that lost a retry passed `--max-running`](a-lost-retry-passed-max-running.md)
 - [A member could not be moved to a new address as the manual said](a-moved-member-was-never-ok-to-stop.md)
 - [A moved node's containers had the wrong pool's lease](a-moved-node-had-the-wrong-lease.md)
 - [A moved node's containers obeyed the wrong pool](a-moved-nodes-containers-obeyed-the-wrong-pool.md)
@@ -307,6 +308,7 @@
 - [A glob kept only a link, or the opposite of what was meant](glob-kept-other-than-was-meant.md)
 - [A task on a node that changed pool showed no usage](guest-had-no-live-usage.md)
 - [Containers on a node that changed pool outlived their lease](guest-outlived-its-lease.md)
+- [A service that started behind the hook waited for batch's dirty pages](held-start-waited-for-dirty-pages.md)
 - [An agent with `network: host` forgot the networks that it adopted](host-network-forgot-adopted-tasks.md)
 - [The envelope alone missed a promise in one hostile surge in 600](hostile-planner-breaks-through.md)
 - [Batch that read its own image made the kubelet evict a service](image-cache-evicts-service.md)
@@ -373,6 +375,7 @@
 - [One broker allowed a lease that the others would not wait out](one-broker-allowed-a-lease-that-others-did-not.md)
 - [One change of the queue had no bound](one-change-had-no-bound.md)
 - [One bare command kept a team's images off older nodes](one-command-barred-older-nodes.md)
+- [One copy of a file passed the bound on dirty pages](one-copy-passed-the-dirty-bound.md)
 - [One call with no answer cost a task its checkpoint](one-lost-call-cost-a-checkpoint.md)
 - [One node's refusals failed tasks that others could run](one-nodes-refusals-failed-tasks.md)
 - [One pool restored and deleted another's checkpoint](one-pool-deleted-anothers-checkpoint.md)
@@ -385,6 +388,7 @@
 - [An output folder was half replaced](output-folder-was-half-replaced.md)
 - [Output lived only in a pipe](output-lived-only-in-a-pipe.md)
 - [Stored output went to the pool that its node had moved to](output-of-the-wrong-pool.md)
+- [A task's output was dirty in the agent's name](output-passed-the-dirty-bound.md)
 - [Removing the package left batch running or deleted data, and a restore left servers down](package-removal-and-restore.md)
 - [A kill for patience gave no notice](patience-gives-no-notice.md)
 - [Patience counted from before a container fell behind](patience-starts-early.md)
@@ -415,6 +419,7 @@
 - [The queue mistook what a restore had changed](restores-of-the-queue-and-the-ledger.md)
 - [A revocation misses after the CA and the ledger are both restored](revoke-misses-after-both-restored.md)
 - [Revoked holders got in wherever a part had an old list](revoked-holders-got-in.md)
+- [A task that rewrites one file waits for the disk each time (open)](rewritten-file-crawls.md)
 - [Rollbacks of the ledger went unnoticed](rollbacks-went-unnoticed.md)
 - [A rotation locked out the second holder of a name from 0.2.0](rotation-locked-out-a-holder-of-0.2.0.md)
 - [`run` called a task cancelled that had succeeded](run-called-a-success-cancelled.md)

@@ -17,4 +17,6 @@
 
 All four shells wait in the same call, and differ only in code that has yet to run. So failing the first task would fail the others too. One more round of kills would let the second pass, but not take back what it printed.
 
+**Wrong guess.** That `sort < <(server) &` loses its output in the same way. On a real node that task fails as `bad_output`, which the story `parent` now checks.
+
 **Tests.** In `TestALeftoverThatIsKilledFailsItsTaskUnlessItWasIdle`, `awaited` is expected to fail, and `restarted` holds the wrapper that the try broke.

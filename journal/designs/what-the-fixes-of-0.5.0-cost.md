@@ -32,3 +32,15 @@ All ranges overlap, so these runs show no cost. They can't rule one out either: 
 | `Container` | 6.7, 5.7, 8.6 | 6.0, 5.5, 6.3 |
 
 All ranges overlap. The gateway's gauge and the executor's new pickling were not timed.
+
+## A queue that notes changes with no witness
+
+074e5655 and cb7992ed took turns on 32 cores, three times.
+
+| Benchmark | Before | After |
+| --- | --- | --- |
+| `DurableQueue`, thousands of tasks a second | 82, 69, 68 | 58, 58, 60 |
+| `SubmitAndCancel100000`, ms | 530, 580, 588 | 572, 633, 645 |
+| `reclaim`: `Race`, µs | 1.97, 2.16, 2.16 | 2.02, 2.32, 2.07 |
+
+The queue's median is 15% lower, and the ranges don't overlap. These benchmarks have no broker, and each change then takes two more syncs. The path with brokers was not timed.

@@ -178,6 +178,7 @@ os.write(1, rows)'`
 	}
 	if noPython == nil { // These differ in one thing each from "enclosed" and "teed".
 		r.start("awaited", shell("("+serves+"sort >rows; cat rows) &"))
+		r.start("parent", shell("bash -s <<'END' &\nexec sort < <("+strings.TrimSuffix(serves, "| ")+")\nEND"))
 		r.start("mixed-tee", shell(logs+"tee log >&2 &"))
 	}
 	failed := shell("sleep 1000 >out & exit 42")
@@ -213,6 +214,9 @@ os.write(1, rows)'`
 	}
 	if noPython != nil {
 		return
+	}
+	if end := r.end("parent"); end.Reason != container.BadOutput {
+		t.Errorf("a filter that was killed with the server that it had started ended as %+v", end)
 	}
 	var cut, refused error
 	if _, got := r.output("awaited"); r.end("awaited").Reason == container.Exited && !strings.HasSuffix(got, "1\n") {

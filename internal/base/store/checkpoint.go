@@ -64,7 +64,11 @@ type Restored struct {
 // ReleaseCheckpoint or a DiscardCheckpoint, and may start the container only if its lease has still not lapsed: that is what
 // makes the order of generations the order in which attempts ran.
 func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, after container.ID, to Folder) (none Restored, _ error) {
-	all, abandoned, err := s.awaitSaves(ctx, a.scope(), a.ID, after)
+	abandoned, err := s.awaitSaves(ctx, a.scope(), a.ID, after)
+	if err != nil {
+		return none, err
+	}
+	all, _, err := s.listSaves(ctx, a.scope())
 	if err != nil {
 		return none, err
 	}
@@ -231,7 +235,7 @@ func (s *Store) DiscardCheckpoint(ctx context.Context, a Attempt) error {
 // DeleteCheckpoint removes all that the store has of a task that will not run again, once any save that is under way is over.
 // A broker of 0.4.0 names no pool, which stands for all.
 func (s *Store) DeleteCheckpoint(ctx context.Context, pool, key string) error {
-	if _, _, err := s.awaitSaves(ctx, deletable(pool, key), "", ""); err != nil {
+	if _, err := s.awaitSaves(ctx, deletable(pool, key), "", ""); err != nil {
 		return err
 	}
 	all, shared, err := s.listSaves(ctx, deletable(pool, key))

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -135,6 +137,29 @@ func TestOneSlowCallDoesNotCostTheNextAttemptItsSave(t *testing.T) {
 				t.Errorf("with call %d slow, it began at %q: %v", slow, second.found, err)
 			}
 		})
+	}
+}
+
+// torn is a bucket whose first listing has only the names that were there both before and after something happened.
+type torn struct {
+	*memory
+	meanwhile func()
+}
+
+func (b torn) List(ctx context.Context, dir string) ([]string, error) {
+	before, _ := b.memory.List(ctx, dir)
+	b.meanwhile()
+	after, err := b.memory.List(ctx, dir)
+	return slices.DeleteFunc(after, func(name string) bool { return !slices.Contains(before, name) }), err
+}
+
+func TestASaveThatEndsDuringAListingIsNotMissed(t *testing.T) {
+	m := new(memory)
+	s := New(m)
+	first := begin(t, s, "first")
+	next := New(torn{m, sync.OnceFunc(func() { check(t, first.save(t, s)) })})
+	if found := begin(t, next, "second").found; found != "first" {
+		t.Errorf("it began at %q", found)
 	}
 }
 

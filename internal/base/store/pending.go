@@ -24,30 +24,31 @@ const (
 	mostBeats   = 4 // Under way at once. On a mount that hangs, each keeps a thread.
 )
 
-// awaitSaves returns a key's objects once no other attempt is saving, and the names of those that it has given up waiting for.
-func (s *Store) awaitSaves(ctx context.Context, in scope, own, after container.ID) (all saves, abandoned []string, _ error) {
+// awaitSaves returns once no other attempt is saving, with the names of those that it has given up waiting for. The caller must list
+// the key anew: a listing is no snapshot, so one during which a save ends can have neither its pending object nor its archive.
+func (s *Store) awaitSaves(ctx context.Context, in scope, own, after container.ID) (abandoned []string, _ error) {
 	var last []byte
 	var tried time.Time
 	for silent, looked := time.Duration(0), time.Now(); ; {
 		all, pending, pulses, err := s.lookForSaves(ctx, in, own)
 		if err != nil || len(pending) == 0 && (after == "" || all.settled(after)) {
-			return all, nil, err
+			return nil, err
 		}
 		silent, looked = silent+min(time.Since(looked), beatEvery/2), time.Now() // A store that pauses holds up the beats too.
 		if !bytes.Equal(pulses, last) {
 			last, silent = pulses, 0
 		}
 		if silent >= s.giveUpAfter {
-			return all, pending, nil
+			return pending, nil
 		}
 		if silent > beatEvery && time.Since(tried) >= beatEvery { // While the store refuses writes, no node can beat.
 			tried = time.Now()
 			if err := s.tryWriting(ctx); err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 		}
 		if err := mono.Sleep(ctx, pollEvery); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 }

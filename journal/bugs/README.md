@@ -88,6 +88,7 @@
 - [A lesser pod went first](a-lesser-pod-went-first.md)
 - [A lifted taint ignored priority](a-lifted-taint-ignored-priority.md)
 - [A program with AddressSanitizer linked in stopped at its start](a-linked-in-sanitizer-stopped-the-program.md)
+- [A restore missed a save that ended during its listing](a-listing-missed-a-save.md)
 - [Loading a call overwrote the globals of an initializer's thread](a-load-overwrote-a-threads-globals.md)
 - [A log that was cut to one page was not copied again](a-log-of-one-page-was-not-copied-again.md)
 - [A long fault of the store cost a checkpoint](a-long-store-fault-cost-a-checkpoint.md)

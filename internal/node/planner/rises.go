@@ -20,6 +20,8 @@ const (
 	toFill = 2 * time.Second
 	// Once emptyShare of what a node could hold stands empty, and an eighth of its cores, the price is divided by emptyDiscount.
 	emptyShare, emptyDiscount = 0.4, 3
+	// longestEmpty is the most that a rise waits on a nearly empty node. Its few containers say little of what else would come.
+	longestEmpty = time.Minute
 )
 
 // rises keeps an overcommitting node's CPU offer from flapping. It never delays a fall. Where the offer has often fallen,
@@ -74,7 +76,8 @@ func (r *rises) pass(c *cpuState, offer, next float64) float64 {
 		if more >= max(emptyShare*could, capacity/8) {
 			price /= emptyDiscount
 		}
-		if r.lost < price {
+		nearlyEmpty := c.held.cpu < capacity/8 && !c.memoryFull
+		if r.lost < price && (!nearlyEmpty || c.now.Sub(r.dippedAt) < longestEmpty) {
 			return lowest
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
 )
 
@@ -20,6 +22,20 @@ func TestAnAlmostEmptyNodeReopensThoughNoContainerEnds(t *testing.T) {
 		for closedAt := c.now; r.pass(c, 0, 28) == 0; c.now = c.now.Add(time.Second) {
 			if c.now.Sub(closedAt) > within {
 				t.Fatalf("after %v open, it stays closed: %+v", open, r)
+			}
+		}
+	}
+}
+
+func TestOneSmallContainerDoesNotKeepANodeClosedAfterDips(t *testing.T) {
+	for _, gib := range []float64{2, 8, 16} {
+		n := overcommittingNode()
+		_ = n.Start("small", &container.Spec{Request: size(0.1, gib)})
+		for dips := 1; dips <= 5; dips++ {
+			n.run(20 * time.Second)
+			n.spike(32, 4*time.Second)
+			if n.run(70 * time.Second); n.d.Offer.CPU < 17*grant.Core || len(n.Kills) > 0 {
+				t.Errorf("beside %v GiB, 70 s after dip %d, it offers %v, bound by %v, and has killed %v", gib, dips, n.d.Offer, n.d.Usage.Bound, n.Kills)
 			}
 		}
 	}

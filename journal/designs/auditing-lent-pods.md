@@ -98,7 +98,9 @@ The node now [keeps the code](../bugs/the-runtime-loses-an-exit-code.md#keeping-
 | 4 | 4102 | Stopped after 10 faults, to start again with that fix. It has no verdict |
 | 5 | 4101 | **Passed** in 41 minutes: 156 admissions, 49 kills, 7 CPU and 6 memory surges |
 | 6 | 4102 | **Passed** in 53 minutes: 175 admissions, 48 kills, 7 CPU and 5 memory surges |
+| 7 | 4103 | Failed after 39 minutes and 19 faults: [two surges seven minutes apart closed the node](../bugs/two-surges-close-a-node-for-ten-minutes.md) for longer than the audit waits. The judge gave no verdict |
 
-4103 has not been run. A run can still fail `true-reasons`, if containerd is killed in the moment of a pod's exit.
+An earlier start with 4103 never began, because two runs built Argo into one cache at once. A run can still fail `true-reasons`, if containerd is killed in the moment of a pod's exit.
 
 In the last six minutes of run 6, with no fault in force, the node's offer of CPU was mostly zero, five pods were killed for CPU, and starts took up to 25 s. The machine that ran the guest may have been slow. That was not traced.
+[One cause of a long closing](../bugs/one-small-container-kept-a-node-closed.md) has since been fixed, but it kills nothing.

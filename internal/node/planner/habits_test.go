@@ -1,9 +1,15 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/host/hosttest"
 	"sublet.example/sublet/mono"
 )
 
@@ -41,5 +47,32 @@ func TestAHabitEndsOnceItsPeakIsOverdueThoughContainersRunOn(t *testing.T) {
 		if _, _, late := h.memoryRise(now.Add(c.over), 0, 4); !early || late {
 			t.Errorf("after two surges %v apart, room is kept at %v: %t, and at %v: %t", c.gap, c.holds, early, c.over, late)
 		}
+	}
+}
+
+// The machine, the gap and the wait are those of the audit of lent pods, with the seed 4103.
+func TestAnEmptyNodeLendsMemoryWithinEightMinutesOfASecondSurge(t *testing.T) {
+	const gap, climb, top, wait = 444 * time.Second, 2800 * time.Millisecond, 17200 * time.Millisecond, 8 * time.Minute
+	n := &node{Host: hosttest.New(size(8, 3.8), size(1, 0.4)), policy: New(nil)}
+	n.d.Sharing = grant.DefaultSharing
+	n.run(time.Minute)
+	usual, open := n.Use, n.d.Offer.Memory
+	for _, id := range []container.ID{"first", "second"} {
+		_ = n.Start(id, &container.Spec{Request: size(0.55, 1.3)})
+		n.run(gap - climb - top)
+		for range climb / host.Step {
+			n.Use.Memory += grant.Bytes(float64(grant.GiB) * host.Step.Seconds())
+			n.run(host.Step)
+		}
+		n.run(top)
+		n.Use = usual
+	}
+	var broken error
+	if n.run(wait); n.d.Offer.Memory < open/2 {
+		broken = fmt.Errorf("after %d kills it offers %v of %v, bound by %v", len(n.Kills), n.d.Offer.Memory, open, n.d.Usage.Bound)
+	}
+	knownbug.Shows(t, "two-surges-close-a-node", `^after 2 kills it offers \d+Mi of 3\.1Gi, bound by history$`, broken)
+	if n.run(3 * time.Minute); n.d.Offer.Memory < open/2 {
+		t.Errorf("once a third surge is overdue, it offers %v of %v", n.d.Offer.Memory, open)
 	}
 }

@@ -6,6 +6,8 @@
 
 **Cause.** `environ` was then a global of the script, and went by value.
 
-**Fix.** It goes by name, as [the modules' random generators](every-call-drew-the-same-numbers.md) do.
+**Fix.** Among a function's globals it goes by name.
+
+**Failed try.** To send it by name wherever it appears. The next tester passed `os.environ` as an argument, and the call silently got the task's.
 
 **Test.** `test_a_call_has_the_tasks_environment_however_that_was_imported`.

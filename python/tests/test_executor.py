@@ -10,8 +10,9 @@ import threading
 import time
 import unittest
 from concurrent import futures
+from os import environ
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 from unittest import mock
 
 import sublet
@@ -224,9 +225,27 @@ with sublet.Executor(cpu=0.1, memory="128Mi", initializer=sold.clear) as pool:
             self.assertEqual(pool.submit(lambda: random.random()).result(), random.Random(42).random())
 
     def test_a_call_has_the_tasks_environment_however_that_was_imported(self) -> None:
-        environ = os.environ
         with mock.patch.dict(environ, TOKEN="the caller's"), executor(env={"MODE": "the task's"}) as pool:
             self.assertEqual(pool.submit(lambda: (environ.get("TOKEN"), environ.get("MODE"))).result(), (None, "the task's"))
+            self.assertEqual(pool.submit(lambda passed: passed.get("TOKEN"), environ).result(), "the caller's")
+
+    def test_a_result_is_of_the_callers_class_and_makes_no_other(self) -> None:
+        class Shape:
+            __slots__ = ()
+            kinds: ClassVar[list[type]] = []
+
+            def __init_subclass__(cls) -> None:
+                cls.kinds.append(cls)
+
+        class Square(Shape):
+            __slots__ = ("side",)
+
+            def __init__(self, side: int) -> None:
+                self.side = side
+
+        with mock.patch.object(Shape, "kinds", []), executor() as pool:
+            square = pool.submit(Square, 4).result()
+            self.assertEqual((type(square), square.side, Shape.kinds), (Square, 4, []))
 
     def test_a_rare_call_that_ends_its_task_does_not_part_the_others(self) -> None:
         program = """

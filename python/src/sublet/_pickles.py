@@ -5,8 +5,10 @@ So each travels in one pickle only. The arguments' pickle refers to the function
 
 import dataclasses
 import io
+import os
 import sys
 import weakref
+from enum import Enum
 from functools import partial
 from types import FunctionType
 from typing import Any
@@ -19,15 +21,22 @@ _sent: weakref.WeakSet[type] = weakref.WeakSet()
 """The classes that have gone by value."""
 _MARKERS = {id(value): name for name, value in vars(dataclasses).items() if type(value).__module__ == "dataclasses"}
 """Such as MISSING. They go by name, since a copy marks nothing: with one, a dataclass can have no fields."""
-_OF_PROCESS = (("os", "environ"), ("os", "environb"), ("random", "_inst"), ("secrets", "_sysrand"), ("numpy.random.mtrand", "_rand"))
-"""A task has its own of these, so they go by name. The modules' random functions are methods of those generators."""
+_GENERATORS = (("random", "_inst"), ("secrets", "_sysrand"), ("numpy.random.mtrand", "_rand"))
+"""These modules' functions are methods of a hidden generator. It goes by name, since each copy would draw the same numbers."""
+
+
+class _TasksEnviron:
+    """Stands for os.environ among a function's globals. One that is passed to a call stays the caller's."""
+
+    def __reduce__(self) -> tuple[object, tuple[object, str]]:
+        return getattr, (os, "environ")
 
 
 class _Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
     def __init__(self) -> None:
         self._stream = io.BytesIO()
         self.met: ById = {}
-        self._of_process = {id(getattr(sys.modules.get(module), name, self)): (module, name) for module, name in _OF_PROCESS}
+        self._generators = {id(getattr(sys.modules.get(module), name, self)): (module, name) for module, name in _GENERATORS}
         super().__init__(self._stream)
 
     def dumps(self, value: object) -> bytes:
@@ -37,8 +46,8 @@ class _Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
     def reducer_override(self, value: Any) -> object:
         if id(value) in _MARKERS:
             return getattr, (dataclasses, _MARKERS[id(value)])
-        if id(value) in self._of_process:
-            module, name = self._of_process[id(value)]
+        if id(value) in self._generators:
+            module, name = self._generators[id(value)]
             return getattr, (sys.modules[module], name)
         reduced = super().reducer_override(value)
         if reduced is NotImplemented or getattr(value, "__module__", None) == "builtins":
@@ -49,8 +58,13 @@ class _Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
     def by_value(self, value: type | FunctionType, reduced: Any) -> object:
         if isinstance(value, type):
             _sent.add(value)
-        elif value.__globals__ is getattr(sys.modules.get(module := value.__globals__.get("__name__", "")), "__dict__", None):
-            _, (_, namespace, *_), (_, slots), *_ = reduced
+            if "__slots__" in vars(value) and not issubclass(value, Enum):  # cloudpickle 3 would give its objects a __dict__ instead.
+                _, (_, _, _, names, *_), *_ = reduced
+                names["__slots__"] = vars(value)["__slots__"]
+            return reduced
+        _, (_, namespace, *_), (_, slots), *_ = reduced
+        slots["__globals__"] = {name: _TasksEnviron() if held is os.environ else held for name, held in slots["__globals__"].items()}
+        if value.__globals__ is getattr(sys.modules.get(module := value.__globals__.get("__name__", "")), "__dict__", None):
             namespace[OF_MODULE] = module
             self.met.update((id(held), held) for held in slots["__globals__"].values())
         return reduced

@@ -43,15 +43,18 @@ def defined(key: int) -> object:
 
 
 class Unpickler(pickle.Unpickler):
-    """Can make a NamedTuple of cloudpickle 2.2.0, which gives that __slots__ and no __module__."""
-
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
         if module.startswith("cloudpickle.") and name == "_make_skeleton_class":
-            return lambda kind, called, bases, names, *rest: found(
-                kind, called, bases, {"__module__": "__main__"} if NamedTuple in bases else names, *rest
-            )
+            return partial(_make_class, found)
         return found
+
+
+def _make_class(make: FunctionType, kind: type, name: str, bases: tuple[object, ...], names: object, key: str, *rest: object) -> object:
+    """cloudpickle would make a class even if it has that already, and a base's __init_subclass__ would register the spare one."""
+    if (known := make.__globals__["_DYNAMIC_CLASS_TRACKER_BY_ID"].get(key)) is not None:
+        return known
+    return make(kind, name, bases, {"__module__": "__main__"} if NamedTuple in bases else names, key, *rest)  # It takes no __slots__.
 
 
 class _Unpickler(Unpickler):

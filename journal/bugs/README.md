@@ -72,6 +72,7 @@
 - [A Job that was deleted and made again started a part of its group](a-job-made-again-started-in-part.md)
 - [A kept node was never given up](a-kept-node-was-never-given-up.md)
 - [A kill for memory named no service](a-kill-named-no-service.md)
+- [A kill of a sidecar failed a Job whose success already showed](a-kill-of-a-sidecar-failed-a-finished-job.md)
 - [A kill during a member's first start left a folder that was called damaged](a-killed-first-start-read-as-damage.md)
 - [A task succeeded although a leftover was killed in mid-work](a-killed-leftover-cut-a-success.md)
 - [A killed pod's output went into an event](a-killed-pods-output-was-in-an-event.md)
@@ -152,6 +153,7 @@
 - [After a restore a node passed for a copy, and its tasks had two containers](a-restored-node-passed-for-a-copy.md)
 - [A restored queue did not know of a retry](a-restored-queue-did-not-know-of-a-retry.md)
 - [A restored queue guessed why a container was stopped](a-restored-queue-guessed-at-stops.md)
+- [An executor's result made a spare class, or could not be read](a-result-made-a-spare-class.md)
 - [An executor's result took the initializer's connection along](a-result-took-the-connection-along.md)
 - [After a restore, a retry ran work that was cancelled](a-retry-undid-a-cancel-after-a-restore.md)
 - [`pki revoke` succeeded with an empty list of brokers](a-revocation-with-no-brokers-succeeded.md)
@@ -436,6 +438,7 @@
 - [A second `--node-selector` replaced the first](second-selector-replaced-the-first.md)
 - [Secrets rested unencrypted](secrets-rested-unencrypted.md)
 - [Under systemd, some services were not found, or not kept apart from batch](service-not-found-or-not-kept-apart.md)
+- [Services' statuses waited a minute for a frozen adapter](services-statuses-waited-for-a-frozen-adapter.md)
 - [Tasks that were set aside kept a node empty](set-aside-tasks-kept-a-node-empty.md)
 - [Batch makes another program's cache active (open)](shared-cache-turns-active.md)
 - [With `shared` folders, every team's bare commands were one user](shared-folder-one-user.md)

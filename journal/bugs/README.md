@@ -383,6 +383,7 @@
 - [One node's refusals failed tasks that others could run](one-nodes-refusals-failed-tasks.md)
 - [One pool restored and deleted another's checkpoint](one-pool-deleted-anothers-checkpoint.md)
 - [One valid request broke a node's link](one-request-broke-a-link.md)
+- [One small container kept a node closed for minutes](one-small-container-kept-a-node-closed.md)
 - [One task shut a node, which said that it offered all that was idle](one-task-shut-the-node.md)
 - [One team could fill the store with inputs](one-team-could-fill-the-store.md)
 - [Ordinary programs were killed at every attempt beside a sleeping service](ordinary-programs-never-finished.md)
@@ -497,6 +498,7 @@
 - [`run` saved one output over another](two-outputs-had-one-local-name.md)
 - [With one member down, two restarts stop the ledger](two-restarts-stop-the-ledger.md)
 - [A service that is bound at the same moment as a lent pod may be rejected](two-schedulers-bind-at-once.md)
+- [Two surges close an empty node for ten minutes](two-surges-close-a-node-for-ten-minutes.md)
 - [Two surges closed an idle node for an hour](two-surges-closed-a-node-for-an-hour.md)
 - [Two tests of the broker counted spare connections as links](two-tests-counted-spares-as-links.md)
 - [Two of the node's tests failed once each on overloaded cores (not repeated)](two-tests-failed-once-on-overloaded-cores.md)

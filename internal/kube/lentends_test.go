@@ -13,6 +13,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/internal/kube/kubetest"
 	"sublet.example/sublet/internal/kube/lentpod"
@@ -25,9 +26,7 @@ func TestLentPodsShowTheirOwnResultsAndNoOthers(t *testing.T) {
 		r.Apply(lentPod(name, "10Mi", "", ""))
 		r.awaitRunning(name)
 	}
-	r.kubelets.mu.Lock()
-	r.kubelets.down = r.nodes[0] // The test speaks for it.
-	r.kubelets.mu.Unlock()
+	r.kubelets.takeDown(r.nodes[0])                                               // The test speaks for it.
 	heard := map[string]string{"late": r.Get("pod/late", ".metadata.generation")} // Of the others, the kubelet has heard all.
 	try := func(name string, phase corev1.PodPhase, end corev1.ContainerStateTerminated) error {
 		status := kubeapi.Patch{"phase": phase, "containerStatuses": []corev1.ContainerStatus{{Name: "main", State: corev1.ContainerState{Terminated: &end}}}}
@@ -127,9 +126,7 @@ func TestLentPodsMakeWayForAServiceWhileNoAdapterAnswers(t *testing.T) {
 	r, adapter := newLentPool(t, 1)
 	r.Apply(lentPod("victim", "10Mi", "labels: {app: victim}, finalizers: [test/keep],", ""))
 	node := r.awaitRunning("victim")
-	r.kubelets.mu.Lock()
-	r.kubelets.down = node
-	r.kubelets.mu.Unlock()
+	r.kubelets.takeDown(node)
 	adapter.Kill()
 	r.followAsAnAgent(node)
 	kubetest.Start(t, "kube-scheduler", "--kubeconfig", r.Kubeconfig, "--leader-elect=false", "--secure-port=0")
@@ -139,4 +136,24 @@ func TestLentPodsMakeWayForAServiceWhileNoAdapterAnswers(t *testing.T) {
 	r.kubelets.show(r.kubelets.last("victim"), corev1.PodSucceeded)
 	r.AwaitValue("pod/service", ".spec.nodeName", node)
 	r.AwaitValue("pod/victim", phase, "Failed")
+}
+
+// It shows only the cause. A kubelet removes no pod whose last status was refused, and the service waits for that removal.
+func TestLentPodsCanEndAfterAPreemptionWithNoAgentAndNoAdapter(t *testing.T) {
+	r, adapter := newLentPool(t, 1)
+	r.Apply(lentPod("victim", "10Mi", "finalizers: [test/keep],", ""))
+	r.kubelets.takeDown(r.awaitRunning("victim"))
+	adapter.Kill()
+	r.Kubectl("patch", "pod/victim", "--subresource=status", "-p", // A controller would clear a condition that is old.
+		`{"status": {"conditions": [{"type": "DisruptionTarget", "status": "True", "reason": "PreemptionByScheduler", "lastTransitionTime": "2100-01-01T00:00:00Z"}]}}`)
+	r.Kubectl("delete", "pod/victim", "--wait=false")
+	status := kubeapi.Patch{"phase": corev1.PodSucceeded, "observedGeneration": json.Number(r.Get("pod/victim", ".metadata.generation"))}
+	broken := r.API.PatchPod(t.Context(), "default", "victim", r.kubelets.last("victim").UID, kubeapi.Patch{"status": status}, "status")
+	knownbug.Shows(t, "service-waits-for-a-preempted-pod", `failed calling webhook "ends\.sublet\.example"`, broken)
+}
+
+func (k *kubelets) takeDown(node string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.down = node
 }

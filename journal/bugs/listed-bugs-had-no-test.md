@@ -20,3 +20,23 @@
 **Wrong guess.** That the jumps cause the kills in `large-nodes`. In its first 8 minutes, a node with flat loads killed 18 of 49, and one with jumps of memory 14 of 45.
 
 **Failed try.** One node of `large-tasks`, for 70 minutes, broke no guard on three seeds. It sees too few of the largest tasks, so their share is tested in `large-nodes`.
+
+## Eight more, later
+
+These are still open too, with no new try at a fix.
+
+| Id | Cause | What its test reaches |
+| --- | --- | --- |
+| `set-clock-loses-a-checkpoint` | Its change times look like those of a cut one | The decision not to save, with a fake clock |
+| `restore-leaves-a-pod-pending` | Nothing shows the restore to the adapter | The adapter's core, with a scheduler that never asks |
+| `service-waits-for-a-preempted-pod` | The pod's last status needs a webhook | Only that a real API server refuses that status |
+| `upgrade-takes-a-second-broker` | The policy goes by readiness, which lags | A real rollout, with the readiness set by hand. Not the upgrade from 0.4.0 |
+| `new-egress-policy-holds-late` | Only the adapter can stop the pod, once it has read the policy | An API server that is down. Not the 2 s or the grace period |
+| `datagram-burst-is-cut` | The tun device holds 500 packets, and a flow 2 MiB. Neither makes a sender wait | A real device that nothing reads, and a flow that is held up |
+| `forks-pass-the-bounds` | A survey rests for 20 times as long as it took | Only that a fifth more processes do not count after a second |
+| `absent-agent-loses-small-pages` | The keeper begins to empty a node about 10 s before its hold ends | The keeper on a fake host, which kills 7 of 36 |
+
+**Still with no test.** An agent that is stopping ends its pacing in a deferred call, and only a timed run of a real one would show that. The adapter does not hear when a pull ends,
+so a stale Secret needs a real node and a slow registry.
+
+**Wrong guess.** That a bare `DisruptionTarget` would do for a preemption. With no time on it, Kubernetes' disruption controller clears it at once.

@@ -9,10 +9,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/kube/podspec"
 )
 
@@ -79,4 +81,29 @@ func TestAPodThatAnEarlierTermStoppedNamesThePolicy(t *testing.T) {
 			t.Errorf("with limited=%t, it wrote %q: %v", limited, status, err)
 		}
 	}
+}
+
+func TestAPolicyHoldsForARunningPodWhileNoAdapterReachesTheServer(t *testing.T) {
+	term, k := withAPod(t)
+	c, w := term.core, newWorld(t, 0)
+	c.prepared(w.now, "a", testSpec, 0)
+	c.changed(w.now, &w.node)
+	c.ready(w.now, w)
+	stopped := func() bool {
+		term.checkEgress()
+		w.now = w.now.Add(time.Hour)
+		c.ready(w.now, w)
+		r := w.records[w.unsent[0]]
+		return r != nil && r.Stopping
+	}
+	k.noEgress.Store(true)
+	k.down.Store(true)
+	var broken error
+	if !stopped() {
+		broken = errors.New("it runs on with its network")
+	}
+	if k.down.Store(false); !stopped() {
+		t.Error("it is not stopped even once the server is back")
+	}
+	knownbug.Shows(t, "new-egress-policy-holds-late", "runs on", broken)
 }

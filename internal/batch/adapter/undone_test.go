@@ -1,11 +1,13 @@
 package adapter
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/knownbug"
 )
 
 func TestAPodWhoseBindingWasUndoneDoesNotWaitForEverForAStaleScheduler(t *testing.T) {
@@ -13,9 +15,20 @@ func TestAPodWhoseBindingWasUndoneDoesNotWaitForEverForAStaleScheduler(t *testin
 	overlook(t, 1, "overlooked", "ungated")
 }
 
-// overlook restores an etcd that lacks some ends, and checks which pods are stopped in the end.
-func overlook(t *testing.T, ends uint64, stopped ...uid) {
-	w, ids := newLentPool(t, 4), []uid{"asked", "bound", "overlooked", "ungated"}
+// The scheduler takes the pod for bound, and so never asks.
+func TestAnUngatedPodDoesNotWaitForEverAfterARestoreThatLacksNoEnd(t *testing.T) {
+	w := afterARestore(t, 0, "ungated")
+	w.pass(10 * askedWithin)
+	var broken error
+	if p := w.core.pods["ungated"]; !w.records[p.container].Stopping && !w.planOf("ungated").bind {
+		broken = errors.New("it is not bound, and keeps its admission")
+	}
+	knownbug.Shows(t, "restore-leaves-a-pod-pending", "keeps its admission", broken)
+}
+
+// afterARestore admits pods, and restores an etcd that lacks some ends. Each pod's name says how it is there.
+func afterARestore(t *testing.T, ends uint64, ids ...uid) *lentPool {
+	w := newLentPool(t, 4)
 	w.submit(ids...)
 	for _, id := range ids {
 		w.schedule(id)
@@ -34,6 +47,13 @@ func overlook(t *testing.T, ends uint64, stopped ...uid) {
 		w.core.seenLent(w.now, id, facts{}, news)
 	}
 	w.core.allSeen(w.cursor(0))
+	return w
+}
+
+// overlook checks which pods are stopped in the end.
+func overlook(t *testing.T, ends uint64, stopped ...uid) {
+	ids := []uid{"asked", "bound", "overlooked", "ungated"}
+	w := afterARestore(t, ends, ids...)
 	expectStopped := func(want ...uid) {
 		t.Helper()
 		got := slices.DeleteFunc(slices.Clone(ids), func(id uid) bool { return !w.records[w.core.pods[id].container].Stopping })

@@ -1,10 +1,12 @@
 package keeper
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/host/hosttest"
@@ -43,4 +45,14 @@ func TestABriefSilenceCostsAFullNodeWithAShortLeaseNothing(t *testing.T) {
 	if p.run(3 * time.Second / 2); len(p.Kills) > 0 {
 		t.Errorf("killed %v", p.Kills)
 	}
+}
+
+func TestASilenceOfSixSecondsCostsAFullNodeNothing(t *testing.T) {
+	const count = 36
+	p := newPacked(t, hosttest.Size(32, 256), count, reclaim.Pages{Request: 4 * grant.GiB, Small: 384 * grant.MiB})
+	var broken error
+	if p.run(6 * time.Second); len(p.Kills) > 0 {
+		broken = fmt.Errorf("%d of %d were killed: %s", len(p.Kills), count, p.Find(p.Kills[0]).End.Detail)
+	}
+	knownbug.Shows(t, "absent-agent-loses-small-pages", "of 36 were killed", broken)
 }

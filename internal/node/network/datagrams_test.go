@@ -4,13 +4,18 @@ package network
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"net/netip"
 	"runtime"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"sublet.example/sublet/internal/base/knownbug"
 )
 
 // datagramFrom returns a container's packet for its nameserver.
@@ -85,4 +90,51 @@ func TestDatagramsThatWaitCountInTheirGatewayUntilTheirFlowsEnd(t *testing.T) {
 			t.Fatalf("%d bytes stay taken", left)
 		}
 	}
+}
+
+func TestALargeBurstOfDatagramsWaitsForItsFlow(t *testing.T) {
+	const count, each = 50, 60_000
+	r, _ := heldUp(t)
+	for range count {
+		r.deliver(datagramFrom(1, each))
+	}
+	var broken error
+	if kept := r.allowance.datagrams.Load() / each; kept < count {
+		broken = fmt.Errorf("%d of %d are kept", kept, count)
+	}
+	knownbug.Shows(t, "datagram-burst-is-cut", `^3\d of 50 `, broken)
+}
+
+// The test reads the device in the gateway's place, after the burst.
+func TestALongBurstOfDatagramsWaitsForTheGateway(t *testing.T) {
+	const count, each = 2000, 1000
+	ns, sent := &namespace{tun: -1}, 0
+	defer ns.close()
+	var conn net.Conn
+	if err := inNamespace(unshareNetwork, func() (err error) {
+		if err = ns.furnishNew(); err == nil {
+			conn, err = net.Dial("udp", netip.AddrPortFrom(firstNameserver, dnsPort).String())
+		}
+		return err
+	}); err != nil {
+		t.Skip("it needs root and a tun device: ", err)
+	}
+	defer conn.Close()
+	must(0, conn.SetWriteDeadline(time.Now().Add(time.Minute))) // A device may make its sender wait.
+	for ; sent < count; sent++ {
+		if _, err := conn.Write(make([]byte, each)); err != nil {
+			break
+		}
+	}
+	kept, packet := 0, make([]byte, 2*each)
+	for n := 1; n > 0; {
+		if n, _ = unix.Read(ns.tun, packet); n > each {
+			kept++
+		}
+	}
+	var broken error
+	if kept < sent {
+		broken = fmt.Errorf("%d of %d are kept", kept, sent)
+	}
+	knownbug.Shows(t, "datagram-burst-is-cut", `^\d{3} of 2000 `, broken)
 }

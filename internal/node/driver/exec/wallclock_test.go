@@ -3,6 +3,7 @@
 package exec
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/proc"
 )
@@ -23,42 +25,67 @@ func taskWithClock(t *testing.T) (_ *task, set func()) {
 	return k, func() { pending = true; k.clock.read() }
 }
 
+// clockStory is what happens around a kill for memory.
+type clockStory struct {
+	stamp               time.Duration // The folder's change time, from the kill.
+	setBefore, setAfter bool
+}
+
+// doubtsCheckpoint reports whether the folder would be left unsaved.
+func (c clockStory) doubtsCheckpoint(t *testing.T) (doubted bool) {
+	synctest.Test(t, func(t *testing.T) {
+		k, set := taskWithClock(t)
+		group, folder := t.TempDir(), t.TempDir()
+		k.Group = cgroup.Group{V2: true, Dirs: map[cgroup.Controller]string{cgroup.Memory: group}}
+		var s unix.Stat_t
+		if os.WriteFile(filepath.Join(group, "memory.events"), []byte("oom 1\noom_kill 1\n"), 0o600) != nil || unix.Stat(folder, &s) != nil {
+			t.Fatal("its files could not be made")
+		}
+		time.Sleep(time.Until(time.Unix(s.Ctim.Unix())) - c.stamp - time.Second)
+		if c.setBefore {
+			set()
+		}
+		time.Sleep(time.Second)
+		whole, _ := k.clock.read()
+		k.wholeAt.Store(&whole)
+		if time.Sleep(2 * time.Second); c.setAfter {
+			set()
+		}
+		doubted = k.writtenBySurvivors(folder)
+	})
+	return doubted
+}
+
 func TestASetClockNeitherLosesASoundCheckpointNorPassesACutOne(t *testing.T) {
 	for name, c := range map[string]struct {
-		stamp               time.Duration // The folder's change time, from the kill.
-		setBefore, setAfter bool
-		doubted             bool
+		story   clockStory
+		doubted bool
 	}{
-		"written before":                      {stamp: -time.Minute},
-		"written after":                       {stamp: time.Second, doubted: true},
-		"written, put back, killed":           {stamp: time.Minute, setBefore: true},
-		"put back, killed, written":           {stamp: time.Second, setBefore: true, doubted: true},
-		"killed, put back, written":           {stamp: -time.Minute, setAfter: true, doubted: true},
-		"killed, written, put back":           {stamp: time.Minute, setAfter: true, doubted: true},
-		"stamped by a server that runs ahead": {stamp: time.Minute, doubted: true},
+		"written before":                      {clockStory{stamp: -time.Minute}, false},
+		"written after":                       {clockStory{stamp: time.Second}, true},
+		"written, put back, killed":           {clockStory{stamp: time.Minute, setBefore: true}, false},
+		"put back, killed, written":           {clockStory{stamp: time.Second, setBefore: true}, true},
+		"killed, put back, written":           {clockStory{stamp: -time.Minute, setAfter: true}, true},
+		"killed, written, put back":           {clockStory{stamp: time.Minute, setAfter: true}, true},
+		"stamped by a server that runs ahead": {clockStory{stamp: time.Minute}, true},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			k, set := taskWithClock(t)
-			group, folder := t.TempDir(), t.TempDir()
-			k.Group = cgroup.Group{V2: true, Dirs: map[cgroup.Controller]string{cgroup.Memory: group}}
-			var s unix.Stat_t
-			if os.WriteFile(filepath.Join(group, "memory.events"), []byte("oom 1\noom_kill 1\n"), 0o600) != nil || unix.Stat(folder, &s) != nil {
-				t.Fatal("its files could not be made")
-			}
-			time.Sleep(time.Until(time.Unix(s.Ctim.Unix())) - c.stamp - time.Second)
-			if c.setBefore {
-				set()
-			}
-			time.Sleep(time.Second)
-			whole, _ := k.clock.read()
-			k.wholeAt.Store(&whole)
-			if time.Sleep(2 * time.Second); c.setAfter {
-				set()
-			}
-			if got := k.writtenBySurvivors(folder); got != c.doubted {
-				t.Errorf("%s: got %v", name, got)
-			}
-		})
+		if got := c.story.doubtsCheckpoint(t); got != c.doubted {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+// The agent sees the same in each as in a story above whose checkpoint may be cut, so a fix needs more than change times.
+func TestASoundCheckpointIsSavedWheneverTheClockIsSet(t *testing.T) {
+	for name, story := range map[string]clockStory{
+		"written, killed, set":                   {stamp: -time.Minute, setAfter: true},
+		"written, put back, agent began, killed": {stamp: time.Minute},
+	} {
+		var broken error
+		if story.doubtsCheckpoint(t) {
+			broken = errors.New(name + ": it is not saved")
+		}
+		knownbug.Shows(t, "set-clock-loses-a-checkpoint", "not saved", broken)
 	}
 }
 

@@ -28,3 +28,5 @@ The first was also shown with real programs and SIGKILL. A leader takes a few se
 So does a tool that deletes `origin` for a backup from before 0.5.0, which is the emptied folder again.
 
 Tests: `TestABackupThatIsWrittenOverTheFolderOfAKilledSchedulerRaisesTheAlarm`, `TestABackupOfTheLastReleaseThatIsWrittenOverItsFolderRaisesTheAlarm`.
+
+**A secret's change** was at first not marked, so a backup that lacked only that raised no alert. The independent test of the queue's fixes found it. It now counts as a task's does. Test: `TestABackupThatLacksOnlyASecretsChangeRaisesTheAlarm`.

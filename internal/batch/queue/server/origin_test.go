@@ -5,8 +5,12 @@ import (
 	"os/exec"
 	"testing"
 
+	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
+	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	rpc "sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
 )
 
 func TestARestoredQueueRaisesTheAlarmThoughNoBrokerKnewOfWhatItLacks(t *testing.T) {
@@ -43,6 +47,13 @@ func TestABackupSinceTheLastStartThatIsWrittenOverItsFolderRaisesTheAlarm(t *tes
 	}
 }
 
+// stopAsIfKilled leaves the origin file, which a stop replaces.
+func (s lone) stopAsIfKilled(path string) {
+	must(0, os.Link(path, path+".killed"))
+	s.stop()
+	must(0, os.Rename(path+".killed", path))
+}
+
 func TestABackupThatIsWrittenOverTheFolderOfAKilledSchedulerRaisesTheAlarm(t *testing.T) {
 	for _, restored := range []bool{false, true} {
 		ca, dir := pkitest.New(t), t.TempDir()
@@ -50,9 +61,7 @@ func TestABackupThatIsWrittenOverTheFolderOfAKilledSchedulerRaisesTheAlarm(t *te
 		s.add("", queuetest.JobSpec()(0))
 		backup := must(os.ReadFile(path))
 		s.add("", queuetest.JobSpec()(1))
-		must(0, os.Link(path, path+".killed")) // A kill would leave this file, which a stop replaces.
-		s.stop()
-		if must(0, os.Rename(path+".killed", path)); restored {
+		if s.stopAsIfKilled(path); restored {
 			must(0, os.WriteFile(path, backup, 0o600))
 		}
 		must(0, os.Chown(path, os.Getuid(), os.Getgid())) // As a kubelet does at each mount.
@@ -60,6 +69,23 @@ func TestABackupThatIsWrittenOverTheFolderOfAKilledSchedulerRaisesTheAlarm(t *te
 		if s.add("", queuetest.JobSpec()(2)); s.raisesAlarm() != restored {
 			t.Errorf("it was restored: %v, and the alarm is %v", restored, !restored)
 		}
+	}
+}
+
+func TestABackupThatLacksOnlyASecretsChangeRaisesTheAlarm(t *testing.T) {
+	ca, dir := pkitest.New(t), t.TempDir()
+	s, path := alone(t, ca, dir, false), dir+"/"+originFile
+	h := client.HTTPClient(ca.Credentials(pki.Submitter, "ads").ClientTLSFor(pki.Scheduler), nil)
+	defer h.CloseIdleConnections()
+	secrets := rpc.NewDataServiceClient(h, "https://"+s.address)
+	must(secrets.SetSecret(t.Context(), &pb.SetSecretRequest{Name: "token", Value: []byte("old")}))
+	backup := must(os.ReadFile(path))
+	must(secrets.SetSecret(t.Context(), &pb.SetSecretRequest{Name: "token", Value: []byte("new")}))
+	s.stopAsIfKilled(path)
+	must(0, os.WriteFile(path, backup, 0o600))
+	s = alone(t, ca, dir, false)
+	if s.add("", queuetest.JobSpec()(0)); !s.raisesAlarm() {
+		t.Error("there is no alarm")
 	}
 }
 

@@ -65,7 +65,7 @@ type term struct {
 	sequence uint64     // Of the last change.
 	born     mono.Time  // The queue's age is the time since.
 	savedAt  mono.Time  // Zero before the term's first change.
-	changed  bool       // Tasks or jobs have, since the last change that was marked as unwitnessed.
+	changed  bool       // Tasks, jobs or secrets have, since the last change that was marked as unwitnessed.
 	surge    surge
 	resume   func() // Nil unless collection is put off.
 
@@ -281,7 +281,7 @@ func (t *term) saveOnce(ctx context.Context, last *queue.Changes) (err error) {
 	})
 	gctune.Limit(limit)
 	t.putOffCollection(surging)
-	t.changed = t.changed || len(changes.Tasks)+len(changes.Jobs) > 0
+	t.changed = t.changed || len(changes.Tasks)+len(changes.Jobs)+len(changes.Secrets) > 0
 	unwitnessed := t.changed && !inTouch // It takes a while to see that no broker answers, so this covers earlier changes too.
 	t.changed = t.changed && inTouch
 	switch stored, next := t.formats(); {

@@ -167,7 +167,7 @@ func (k *Keeper) Put(ctx context.Context, team string, upload Upload, chunk cont
 	release := k.hold(at, upload)
 	err := k.admit(ctx, at, len(content))
 	if err == nil {
-		err = k.opened.Load().PutChunk(ctx, k.expected(), at, content)
+		err = k.write(ctx, of, at, content)
 	}
 	release(err == nil)
 	if upload != 0 && errors.Is(err, ErrOverQuota) || k.wasRefused(of) { // Another of its chunks may have been refused meanwhile.

@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/base/store"
+	"sublet.example/sublet/mono"
 )
 
-// undoWithin bounds the deletions that a refusal waits for.
+// undoWithin bounds the deletions that a refusal waits for, and the writes that it overtakes.
 const undoWithin = time.Minute
 
 // Upload tells the chunks of one submission from the others of its team. Zero means that the client does not say.
@@ -25,6 +26,19 @@ func (k *Keeper) wasRefused(u teamsUpload) bool {
 	defer k.mu.Unlock()
 	_, refused := k.refused[u]
 	return refused
+}
+
+// write outlasts a client that hangs up at a refusal. One that is given up may land or not, so it could be neither deleted nor refunded.
+func (k *Keeper) write(ctx context.Context, u teamsUpload, at store.ChunkPlace, content []byte) error {
+	writing, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		if k.wasRefused(u) {
+			_ = mono.Sleep(writing, undoWithin)
+		}
+		cancel()
+	})()
+	return k.opened.Load().PutChunk(writing, k.expected(), at, content)
 }
 
 // undo deletes the chunks that only one upload has asked for. A sweep takes any that a failure leaves.

@@ -69,7 +69,7 @@ func (m *Member) oldBrokerCalledWithin(d time.Duration) bool {
 	return at != nil && time.Since(*at) < d
 }
 
-// upgradeIsNear reports whether the leader seems to wait only for upgradeAfter to pass. It is never so for much longer than that.
+// upgradeIsNear reports whether the leader seems to wait only for upgradeAfter to pass. That starts anew with each leader.
 func (m *Member) upgradeIsNear() bool {
 	return !m.oldBrokerCalledWithin(oldBrokerGone) && m.log.OlderVoter() == "" && !m.upgradeOverdue.Load()
 }

@@ -3,6 +3,7 @@ package member
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
@@ -28,17 +30,22 @@ func TestTheFormatRisesOnlyOnceNoOlderBrokerIsLeft(t *testing.T) {
 
 // aloneInAnOldFormat starts a member that says it reads up to a format, and returns what stops it.
 func aloneInAnOldFormat(t *testing.T, reads uint32) (m *Member, stop func()) {
-	listener, dir := bufconn.Listen(1), t.TempDir() // A lone member calls nobody.
-	peers := []Peer{{Name: "m", Address: "m.test:7401"}}
-	must(raftlog.Found(dir, "m", peers, func(_ grant.ClusterID, w io.Writer) error {
-		_, err := w.Write(unpacked("first-snapshot.gz"))
-		return err
-	}))
-	m = must(Start(listener, Options{Name: "m", Dir: dir, Members: peers, Reads: reads, Credentials: pkitest.New(t).Credentials(pki.Broker, "m")}))
+	m = starterInAnOldFormat(t, reads)()
 	return m, func() {
 		_ = m.Close()
 		time.Sleep(time.Minute) // For its goroutines' last timers.
 	}
+}
+
+// starterInAnOldFormat returns what starts that member, each time on the same folder.
+func starterInAnOldFormat(t *testing.T, reads uint32) func() *Member {
+	dir, peers := t.TempDir(), []Peer{{Name: "m", Address: "m.test:7401"}}
+	must(raftlog.Found(dir, "m", peers, func(_ grant.ClusterID, w io.Writer) error {
+		_, err := w.Write(unpacked("first-snapshot.gz"))
+		return err
+	}))
+	options := Options{Name: "m", Dir: dir, Members: peers, Reads: reads, Credentials: pkitest.New(t).Credentials(pki.Broker, "m")}
+	return func() *Member { return must(Start(bufconn.Listen(1), options)) } // A lone member calls nobody.
 }
 
 func formatRises(t *testing.T) {
@@ -111,6 +118,35 @@ func TestAStopWaitsForItsReasonToBeKeptOnlyWhileTheUpgradeIsNear(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStopsWaitForTheUpgradeOnlyOnceThoughItsLeadersChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // For its goroutines' last timers.
+		start := starterInAnOldFormat(t, ledger.Format)
+		deferredAfterAShortLead := func() bool {
+			m := start()
+			defer m.Close()
+			for !m.Leads() {
+				time.Sleep(100 * time.Millisecond)
+			}
+			commit := func(b ledger.Batch) *ledger.Result {
+				return resultFrom(must(service{m}.Commit(t.Context(), commitRequest(&b))).GetResult())
+			}
+			time.Sleep(upgradeAfter / 2)
+			joined := commit(ledger.Batch{Join: &api.Broker{Name: "b"}})
+			stops := []ledger.Stop{{ID: "member", Reason: container.StopJob}}
+			result := commit(ledger.Batch{Cluster: joined.Cluster, Broker: joined.Joined, Seq: 1, Tick: new(ledger.Tick), Stops: stops})
+			return result.Stops[0].Verdict == ledger.Deferred
+		}
+		var broken error
+		for began := time.Now(); broken == nil && deferredAfterAShortLead(); {
+			if waited := time.Since(began); waited > 3*upgradeAfter {
+				broken = fmt.Errorf("a stop is still deferred after %v", waited)
+			}
+		}
+		knownbug.Shows(t, "stops-wait-with-each-leader", "still deferred", broken)
+	})
 }
 
 // An older leader keeps the fields that it does not know in the entries that it writes.

@@ -129,6 +129,7 @@
 - [A refused member failed its group](a-refused-member-failed-its-group.md)
 - [A refused pod waited for ever](a-refused-pod-waited-for-ever.md)
 - [`job submit` said that it was refused, and the job was added](a-refused-submission-was-added.md)
+- [A refused upload kept the chunks that were on their way](a-refused-upload-kept-its-chunks-in-flight.md)
 - [An attempt began from nothing when the store's mount went during its wait](a-remount-hid-a-checkpoint.md)
 - [A removed leader took the news along](a-removed-leader-took-the-news-along.md)
 - [A pool that had left the policy could not be stopped](a-removed-pool-could-not-be-stopped.md)
@@ -456,6 +457,7 @@
 - [A few containers could fill the gateway](stalled-containers-filled-the-gateway.md)
 - [The stamper left after its disk had been frozen for 3 s](stamper-left-after-a-freeze.md)
 - [`status` said that all was well while a broker was dead](status-missed-a-broker-that-is-no-member.md)
+- [After an upgrade, stops wait anew with each leader of the ledger](stops-wait-anew-with-each-ledger-leader.md)
 - [A store that hung was never given up, or never tried again](store-hangs.md)
 - [A node whose store was not mounted stored results on its own disk](store-not-mounted.md)
 - [The survivors of a kill for memory committed a cut checkpoint](survivors-of-a-kill-committed-a-checkpoint.md)

@@ -24,4 +24,7 @@ Six tasks that read 500 MiB in one call beside such a copy all finished, as did 
 **Left.** A call still dirties some hundreds of MiB before the limit is down: three at once reached 740. While the agent is frozen or dead nothing slows it.
 And a killed agent does not exit until its sync of the disk is over, 7 s here, so the next can't start before. That was so before this fix too.
 
+The independent test of this fix found it incomplete. A task that had first read a file of 2 GiB reached about 1 GiB dirty, and the service waited 2.4 to 5 s, in three runs of three. Its charge was mostly clean cache,
+and the writer traded that for dirty pages faster than the limit fell through it. No fix was tried, and no test shows it.
+
 **Tests.** `TestAWriterThatNoQuotaStopsIsHeldByItsMemoryLimitAndFinishes`, `TestWhoeverTakesOverLiftsABrakeAndDoesNotBlameItsKillOnTheTask`.

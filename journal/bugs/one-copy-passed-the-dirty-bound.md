@@ -19,7 +19,8 @@ Six tasks that read 500 MiB in one call beside such a copy all finished, as did 
 | Interrupting the call | Not built. A large `write` heeds only a fatal signal, and a program that ignores a short count would succeed with half a file |
 | The same on cgroup v2 | Not built, and not measured. There batch's `memory.high` and the kernel's throttle for each cgroup act inside a call |
 
-**Cost.** Such a writer loses its clean cache. One that grows by over 128 MiB within some milliseconds meanwhile can be killed, which no run showed.
+**Cost.** Such a writer loses its clean cache. One that grows by over 128 MiB within some milliseconds meanwhile can be killed. The independent test saw none killed in 23 such runs, but 2 in 6 in which the agent stalled for 0.9 s. And in 3 runs of 9, a task that really passed its request ended as `kernel_oom`, and ran again.
+The fix was kept, since a rerun costs less than a service's wait.
 
 **Left.** A call still dirties some hundreds of MiB before the limit is down: three at once reached 740. While the agent is frozen or dead nothing slows it.
 And a killed agent does not exit until its sync of the disk is over, 7 s here, so the next can't start before. That was so before this fix too.

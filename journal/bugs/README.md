@@ -185,6 +185,7 @@
 - [One changed bit in a snapshot's index dropped acknowledged writes](a-snapshots-index-had-no-checksum.md)
 - [A sound backup of the queue was called damaged](a-sound-backup-was-called-damaged.md)
 - [After a restore of etcd, a stale scheduler left an admitted pod unbound](a-stale-scheduler-left-a-pod-unbound.md)
+- [A stalled volume keeps the agent from restarting](a-stalled-volume-holds-the-agent.md)
 - [A start that crossed an agent's restart was reported lost](a-start-crossed-an-agents-restart.md)
 - [Another scheduler's pod on the virtual Node never went](a-stray-pod-never-went.md)
 - [After a restore, a late agent lost the containers that the backup knew](a-stray-shortened-its-neighbours-lease.md)

@@ -21,3 +21,6 @@ The probe may reach another adapter or API server than the kubelet's call. If th
 **Cost.** A node with a late end makes a dry run every 4 s. An outage costs two writes for each lent pod of such a node, and its ends show up to 4 s later. The API server tests one more condition at each status of a lent pod, which was not timed.
 
 **Test.** `TestLentPodsEndsAreRefusedWithNoCallWhileTheAdapterIsFrozen`.
+
+**What the independent test of the fix found.** Only the agent removes the mark. With the agent stopped after it had marked a pod, that pod's success was refused although the adapter was back, until the agent returned. It ran once.
+The adapter could remove the mark from a pod whose node is silent. That was not built, and no test shows it.

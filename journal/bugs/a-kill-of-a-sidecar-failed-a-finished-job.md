@@ -9,3 +9,6 @@
 **Left.** A deletion by anything else, such as a preemption or the chart's removal, still counts, as it does for an ordinary pod.
 
 **Test.** `TestLentPodsWhoseWorkIsDoneAreNotDeletedForAKillOfTheirSidecars`.
+
+**What the independent test of the fix found.** A sidecar's `preStop` sleep runs inside the kubelet, and outlasts its container. No status comes meanwhile, so the adapter deleted the finished pod after 40 s, and its Job ran again.
+The adapter could add the pod's grace period to its wait. That was not built, and no test shows it.

@@ -45,10 +45,11 @@ linters:
           deny:
             - {pkg: sublet.example/sublet/internal, desc: a public package imports nothing internal}
         cores:
-          files: ["**/internal/{node/host,node/envelope,node/reclaim,node/headroom,node/planner,node/keeper,link,broker,broker/policy,ledger,pki/registry,batch/placement,batch/queue,batch/retry,batch/estimate,batch/gang}/*.go", "**/client/session/*.go", "!$test"]
+          files: ["**/internal/{node/host,node/envelope,node/reclaim,node/headroom,node/planner,node/keeper,link,base/share,broker,broker/policy,broker/triage,ledger,pki/registry,batch/placement,batch/queue,batch/retry,batch/estimate,batch/gang}/*.go", "**/client/session/*.go", "!$test"]
           list-mode: lax
           allow:
             - sublet.example/sublet/internal/base/patience$
+            - sublet.example/sublet/internal/base/share$
             - sublet.example/sublet/internal/batch/placement$
             - sublet.example/sublet/internal/batch/retry$
             - sublet.example/sublet/internal/batch/estimate$
@@ -61,7 +62,9 @@ linters:
             - sublet.example/sublet/internal/node/planner$
             - sublet.example/sublet/internal/node/reclaim$
             - sublet.example/sublet/internal/node/headroom$
+            - sublet.example/sublet/internal/node/unit$
             - sublet.example/sublet/internal/pki/registry$
+            - sublet.example/sublet/internal/service$
           deny:
             - {pkg: sublet.example/sublet/internal, desc: a core knows no edge}
             - {pkg: net, desc: a core does no I/O}

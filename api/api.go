@@ -72,12 +72,18 @@ type Heartbeat struct {
 // Feed is one message of a broker's stream of grants. The stream starts with every grant that the broker holds,
 // then carries each changed node's newest grant, and at least one message a second.
 type Feed struct {
-	Stamp   Stamp
-	Session uint64        // The number of the pool's newest session that the broker knows of.
-	Total   grant.Total   // The pool's, in every message.
-	Grants  []grant.Grant // Sent when the version, target, amount or outlook changes; Allocated rides along.
-	Gone    []Gone
-	Brokers []Broker // Set only when the list changes.
+	Stamp    Stamp
+	Session  uint64        // The number of the pool's newest session that the broker knows of.
+	Total    grant.Total   // The pool's, in every message.
+	Grants   []grant.Grant // Sent when the version, target, amount or outlook changes; Allocated rides along.
+	Gone     []Gone
+	Brokers  []Broker  // Set only when the list changes.
+	Calendar *Calendar // Set in the first message, and when it changes. A broker of 0.5.0 sends none.
+}
+
+// Calendar is a pool's window that holds now, if any does, and those that begin in the next 8 days, in order.
+type Calendar struct {
+	Windows []grant.Window
 }
 
 // Gone says that a link has ended, which closes the grants of its epoch.
@@ -117,6 +123,8 @@ type Answer struct {
 	Node    string            // The node of the id's first record, which may not be the one asked for.
 	Refusal container.Refusal // Set when Outcome is Refused.
 	Grant   *grant.Grant      // With a refusal: the node's current grant, if the broker holds it.
+	// RetryAfter may be set with Unavailable: the broker is shedding starts, and has no room for this one sooner.
+	RetryAfter time.Duration
 }
 
 // Ends is one message of a pool's stream of final records, ended and refused alike, in the ledger's order.

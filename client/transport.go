@@ -51,6 +51,7 @@ type transport struct {
 	http     *http.Client
 	log      *slog.Logger
 	logLimit *rate.Limiter
+	beatLog  rate.Sometimes // Apart, so that other failures can't hide a heartbeat's.
 
 	ctx     context.Context // Of Run.
 	giveUp  context.CancelCauseFunc
@@ -65,7 +66,7 @@ type transport struct {
 
 func newTransport(do doFunc, pool string, h *http.Client, log *slog.Logger) *transport {
 	return &transport{
-		do: do, pool: pool, http: h, log: log, logLimit: rate.NewLimiter(rate.Every(5*time.Second), 5),
+		do: do, pool: pool, http: h, log: log, logLimit: rate.NewLimiter(rate.Every(5*time.Second), 5), beatLog: rate.Sometimes{Interval: 5 * time.Second},
 		brokers: map[string]broker{}, calls: map[session.Tag]context.CancelFunc{}, lines: map[session.Tag]*outbox{},
 	}
 }
@@ -286,7 +287,11 @@ func (t *transport) Heartbeat(address string, heartbeat api.Heartbeat) {
 		ctx, cancel := context.WithTimeout(t.ctx, heartbeatTimeout)
 		defer cancel()
 		_, err := b.Heartbeat(ctx, apipb.HeartbeatTo(heartbeat))
-		_ = t.checkFence(heartbeat.Session, err) // The broker's line reports any other trouble.
+		if t.checkFence(heartbeat.Session, err) != nil && t.ctx.Err() == nil {
+			t.beatLog.Do(func() {
+				t.log.Warn("a heartbeat failed; the pool's work dies if no broker takes one within its lease", "broker", address, "error", err)
+			})
+		}
 	})
 }
 

@@ -129,7 +129,7 @@ type End struct {
 	ExitCode     int32  // 128 plus the signal's number if a signal ended it.
 	Detail       string // For people: the readings behind a kill, or the error of a failed start. Programs go by the other fields.
 	// SmallPages is the least [grant.Outlook.SmallPages] of a node on which it is worth starting again. A kill sets it if its
-	// memory was slow to free. An exit sets it to the most that it kept in small pages, if that was over a quarter of its request.
+	// memory was slow to free. An exit sets it to the most that it kept in small pages, unless it was of the kind [grant.BornHuge] or was never collapsed.
 	SmallPages grant.Bytes `json:",omitempty"`
 	Usage      Usage       `json:",omitzero"`
 }

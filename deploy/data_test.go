@@ -43,13 +43,14 @@ func TestFoldersAndLargeFilesGoInAndComeBackWhole(t *testing.T) {
 		{`$run --certs $OTHER --file src/deep/large -- true; ls $CHUNKS | wc -l`, `9`},
 		{`for i in {0..19}; do head -c 900K /dev/urandom >part$i; done; job=$($submit --wait --array 20 --file 'part{index}:in' -- sh -c 'cksum <in' 2>err)
 			diff <(sublet job logs $job) <(for i in {0..19}; do cksum <part$i; done); $run --file part0 --file part1 -- cat part0 part1 | cmp - <(cat part0 part1)`, ``},
-		{`mkdir out; echo mine >out/mine; $run --output out/ --output '*.csv' -- sh -c 'mkdir out d.csv; touch out/new a.csv .b.csv c.txt d.csv/e'; ls -d out/* *.csv d.csv/*; ls .b.csv`,
+		{`mkdir out; echo mine >out/mine; $run --merge --output out/ --output '*.csv' -- sh -c 'mkdir out d.csv; touch out/new a.csv .b.csv c.txt d.csv/e'; ls -d out/* *.csv d.csv/*; ls .b.csv`,
 			`a.csv d.csv d.csv/e out/mine out/new ls: .*No such.*`},
 		{`job=$($submit --wait --array 2 --output 'o{index}/' -- sh -c 'mkdir -p o0/d; touch o0/d/new' 2>err); mkdir -p to/{0/o0/d,1/o1}; touch to/{0/o0/d,1/o1}/old
 			sublet job fetch $job --to to &>said; echo $?; find to -type f | sort | grep -v std; grep -o 'did not write.*' err`,
 			`1 to/0/o0/d/new to/stale/0/o0/d/old to/stale/1/o1/old did not write the output o1/.*`},
+		{`$run --output r/a --output r/s/ --output 'r/z*' -- sh -c 'mkdir -p r/s; touch r/a r/s/b r/s/c r/z1 r/z2'; find r -type f | sort`, `r/a r/s/b r/s/c r/z1 r/z2`},
 		{`$run --file . -- true; echo $?`, `.*as in .:code 2`},
-		{`$run --output '*.none' -- true; echo $?`, `.*did not write the output \*.none.* 125`},
+		{`$run --merge --output '*.none' -- true; echo $?`, `.*did not write the output \*.none.* 125`},
 		{`$run --output f/ -- touch f`, `.*the output f/: it is not a folder.*`},
 		{`$run --output d/ --output d/link/x -- true; echo $?`, `.*d/link/x would be saved inside d/ 2`},
 		{`$run --label sublet.example/leftovers=killed --output d/ -- sh -c 'mkdir -p d/e; exec 3>d/e/f; sleep 1000 &'`, `.*bad_output.*d/.*`},
@@ -78,7 +79,7 @@ func TestASecretReachesOnlyItsTeamsTasks(t *testing.T) {
 			`.*key.der is not UTF-8.*env sets TOKEN too.*value: must have from 1 byte.*`},
 		{`gate=$($submit --cpu 1000 -- true); job=$($submit --after-any $gate --secret TOKEN -- printenv TOKEN); sublet secret delete TOKEN; sublet job cancel $gate &>err
 			sublet job wait $job; echo second | sublet secret set TOKEN; sublet job retry --wait $job &>err; sublet job logs $job`, `.*no value for TOKEN.* second`},
-		{`mkdir code; echo 'echo with no store' >code/run; $run --file code --output code/ -- sh -c 'sh code/run >code/said'; cat code/said
+		{`mkdir code; echo 'echo with no store' >code/run; $run --file code --merge --output code/ -- sh -c 'sh code/run >code/said'; cat code/said
 			head -c 2M /dev/zero >code/large; $run --file code -- true; echo $?`, `with no store .*code is over 1.*has no --store.* 2`},
 	})
 }

@@ -202,7 +202,7 @@ func (s *site) processes(without ...string) map[int]string {
 		program, _ := os.Readlink(filepath.Join("/proc", entry.Name(), "exe"))
 		line, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "cmdline"))
 		launcher := len(line) == 0 || slices.ContainsFunc(strings.Split(string(line), "\x00"), func(arg string) bool {
-			return arg == sandbox.LaunchArg || arg == collapse.Arg || arg == "spawn" || arg == network.GatewayName || slices.Contains(without, arg)
+			return arg == sandbox.LaunchArg || arg == collapse.Arg || arg == "spawn" || arg == network.ResolverName || slices.Contains(without, arg)
 		})
 		if pid > 0 && !launcher && strings.HasPrefix(program, s.dir) && strings.Contains(program, "/usr/bin/sublet") {
 			found[pid] = program
@@ -212,7 +212,9 @@ func (s *site) processes(without ...string) map[int]string {
 }
 
 // servers leaves out the helpers that come and go with a node's containers.
-func (s *site) servers() map[int]string { return s.processes(scratch.DiskWatchdogArg, "sublet-decoy") }
+func (s *site) servers(without ...string) map[int]string {
+	return s.processes(append(without, scratch.DiskWatchdogArg, "sublet-decoy")...)
+}
 
 // leftovers returns what has Sublet's name on any machine.
 func (s *site) leftovers() (found []string) {

@@ -52,10 +52,11 @@ func TestTheManual(t *testing.T) {
 	if strings.Count(running, " running\n") != 2 {
 		t.Fatalf("want two tasks that run:\n%s", running)
 	}
+	s.sh("echo hunter2 | sublet secret set TOKEN")
 	checkUsers := s.keepUsersBusy()
 	survived := func(what string) {
 		t.Helper()
-		if got := s.sh("sublet run --cpu 0.1 --memory 16Mi -- echo still lending; " + list); got != "still lending\n"+running {
+		if got := s.sh("sublet run --cpu 0.1 --memory 16Mi --secret TOKEN -- printenv TOKEN; " + list); got != "hunter2\n"+running {
 			t.Fatalf("after %s:\n%s\nbefore:\n%s", what, got, running)
 		}
 	}
@@ -81,8 +82,8 @@ func TestTheManual(t *testing.T) {
 	s.follow("operating.md: Upgrade")
 	linuxtest.Eventually(t, "every process runs the new program", func() bool {
 		const want = 3 + 3 + 1 + 2*2 // Brokers, schedulers, the authority, and each node's agent and keeper.
-		now := s.servers()
-		return len(now) == want && !slices.ContainsFunc(slices.Collect(maps.Keys(now)), func(pid int) bool {
+		now := s.servers()           // With the ushers, where this kernel lets them work.
+		return len(s.servers("ushers")) == want && !slices.ContainsFunc(slices.Collect(maps.Keys(now)), func(pid int) bool {
 			return before[pid] != "" || strings.Contains(now[pid], "(deleted)")
 		})
 	})

@@ -8,6 +8,8 @@ type Sharing struct {
 	// Patience is how long a container may be held under a third of its request, while services use over two thirds of its
 	// node. It is then killed, to run elsewhere. With any patience, CPU is overcommitted until the idle cores are full.
 	Patience time.Duration
+	// Growing says that the pool stated no patience, so each container's grows from that with the work that it has done.
+	Growing bool `json:",omitempty"`
 	// Surge is the worst that the pool expects of its services. The zero value is ready for any.
 	Surge Surge `json:",omitzero"`
 }
@@ -26,11 +28,12 @@ const (
 	MaxPatience     = 24 * time.Hour
 )
 
-// MaxOvercommit is how many cores of requests a node may admit for each idle one, in a pool that overcommits.
+// MaxOvercommit is how many cores of requests a node may admit for each idle one, in a pool that overcommits. A node whose
+// ushers move all threads may count the root of its cores as idle.
 const MaxOvercommit = 2.5
 
 // DefaultSharing is the terms of a pool whose policy sets none.
-var DefaultSharing = Sharing{Patience: DefaultPatience}
+var DefaultSharing = Sharing{Patience: DefaultPatience, Growing: true}
 
 // Overcommits reports whether a node may admit more CPU requests than it has idle cores.
 func (s Sharing) Overcommits() bool { return s.Patience > 0 }

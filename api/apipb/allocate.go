@@ -1,6 +1,8 @@
 package apipb
 
 import (
+	"time"
+
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	pb "sublet.example/sublet/proto/sublet/v1"
@@ -100,6 +102,7 @@ func (b *batch) spec(m *pb.Allocation) (*container.Spec, error) {
 func AnswersTo(answers []api.Answer) *pb.AllocateResponse {
 	return &pb.AllocateResponse{Answers: Each(answers, func(a api.Answer) *pb.Answer {
 		m := &pb.Answer{Id: string(a.ID), Outcome: pb.Outcome(a.Outcome), Node: a.Node, Refusal: pb.Refusal(a.Refusal)}
+		m.RetryAfterMs = uint32(a.RetryAfter.Milliseconds())
 		if a.Grant != nil {
 			m.Grant = GrantTo(*a.Grant)
 		}
@@ -112,7 +115,7 @@ func AnswersFrom(m *pb.AllocateResponse) ([]api.Answer, error) {
 	return eachChecked("answers", m.GetAnswers(), func(m *pb.Answer) (api.Answer, error) {
 		a := api.Answer{
 			ID: container.ID(m.GetId()), Outcome: enum[api.Outcome](m.GetOutcome()), Node: m.GetNode(),
-			Refusal: enum[container.Refusal](m.GetRefusal()),
+			Refusal: enum[container.Refusal](m.GetRefusal()), RetryAfter: time.Duration(m.GetRetryAfterMs()) * time.Millisecond,
 		}
 		if a.Outcome < api.Acknowledged || a.Outcome > api.Conflict {
 			a.Outcome = api.Unknown

@@ -73,7 +73,8 @@ func TestValuesSurviveTheWire(t *testing.T) {
 	}
 	g := grant.Grant{
 		Node: "n", Pool: "p", Version: version, Target: r(2), Amount: r(4), Allocated: r(6), Lease: grant.DefaultLease,
-		Outlook: grant.Outlook{Minute: r(8), TenMinutes: r(10), Hour: r(12)}, Cursor: cursor,
+		Outlook: grant.Outlook{Minute: r(8), TenMinutes: r(10), Hour: r(12), SmallPages: 1, SweptPages: 2, HugePages: 3, Room: grant.PageRoom{Small: 4, Swept: 5, Huge: 6}},
+		Cursor:  cursor,
 	}
 	stamp, brokers := api.Stamp{Era: 2, At: time.Minute}, []api.Broker{{Name: "a", Address: "a:1"}}
 	records := []container.Record{

@@ -17,7 +17,7 @@ import (
 const (
 	// Header carries a ticket, in a refusal and in a request.
 	Header = "Sublet-Ticket"
-	// Wanted is what a request has there before it has a ticket.
+	// Wanted is what a request has there before it has a ticket. No header means the same, except that a stop is then made at once.
 	Wanted = "new"
 )
 
@@ -38,7 +38,7 @@ func Option() connect.ClientOption {
 	}))
 }
 
-// Of returns the header of the call that a handler is serving. It is empty if the caller takes no tickets.
+// Of returns the header of the call that a handler is serving. It is empty if there is none.
 func Of(ctx context.Context) string {
 	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
 		return call.RequestHeader().Get(Header)

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,11 +22,13 @@ type conn struct {
 	stamp    api.Stamp     // The newest that it has sent.
 	outbox   []api.Request // To be sent at the end of this Step.
 	quickest quickest
+	calendar *api.Calendar // The last that it has sent on the present connection.
 
 	heardAt    mono.Time // When its feed last spoke, or else when the broker was first listed.
 	unanswered int       // Requests sent on the present connection.
 	answeredAt mono.Time // Since when none of those has been answered.
 	stalledAt  mono.Time // When it last needed a detour.
+	shedUntil  mono.Time // It counts as shedding until then.
 	detour     *conn     // Nil unless it has needed one lately.
 	direct     *conn     // Set only in a detour, whose address is that of the broker in between.
 }
@@ -75,8 +78,12 @@ func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
 		}
 		c.stamp, c.stampAt = feed.Stamp, now
 	}
+	l.calendar = cmp.Or(feed.Calendar, l.calendar)
 	if c.sound(l) {
 		c.total = feed.Total
+		if l.calendar != nil || !slices.ContainsFunc(c.conns, (*conn).announces) {
+			c.calendar = l.calendar
+		}
 	}
 	if l.bypassed() {
 		return
@@ -94,6 +101,9 @@ func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
 		c.list(now, feed.Stamp, feed.Brokers)
 	}
 }
+
+// announces reports whether a broker keeps the session's windows up to date. One of 0.5.0 does not.
+func (l *conn) announces() bool { return l != nil && (l.calendar != nil || l.detour.announces()) }
 
 // list takes a list of brokers. An old list, from a broker that is cut off, may add connections but never retires one.
 func (c *Core) list(now mono.Time, stamp api.Stamp, brokers []api.Broker) {
@@ -137,6 +147,7 @@ func (c *Core) tendConns(now mono.Time) {
 	c.tendDetours(now)
 	hopeful := false
 	for _, l := range c.conns {
+		l.endShedding(now)
 		if l.overdue(now) {
 			c.hangUp(now, l)
 		}
@@ -156,13 +167,21 @@ func (c *Core) tendConns(now mono.Time) {
 	}
 }
 
+func (l *conn) endShedding(now mono.Time) {
+	for ; l != nil; l = l.detour {
+		if now >= l.shedUntil {
+			l.shedUntil = 0
+		}
+	}
+}
+
 // hangUp closes a connection's grants, and moves its work to other brokers.
 func (c *Core) hangUp(now mono.Time, l *conn) {
 	c.abandon(now, &l.call)
 	if !l.up {
 		return
 	}
-	l.up, l.unanswered = false, 0
+	l.up, l.unanswered, l.calendar = false, 0, nil
 	clear(l.outbox)
 	l.outbox = l.outbox[:0]
 	for _, n := range c.nodes {
@@ -194,6 +213,21 @@ func (c *Core) InTouch(now mono.Time) bool {
 // sound reports whether a broker is heard, and hears from the ledger.
 func (c *Core) sound(l *conn) bool {
 	return l != nil && l.up && !l.bypassed() && c.stamp.At-l.stamp.At <= maxLag
+}
+
+// allShed reports whether every broker that could take a request is shedding. More requests would only
+// lengthen the wait, and most would name a stale version by then.
+func (c *Core) allShed() bool {
+	shed := false
+	for _, l := range c.conns {
+		if l.bypassed() {
+			l = l.detour
+		}
+		if shed = shed || l.shedUntil != 0; l.up && l.shedUntil == 0 {
+			return false
+		}
+	}
+	return shed
 }
 
 // soundConn returns a sound connection, another for each value of turn, or nil.

@@ -19,6 +19,8 @@ const (
 	mostWindows = 64
 	// answerWithin is when a request is sent again although its connection is up. Brokers say "unknown" well before.
 	answerWithin = 10 * time.Second
+	// shedSpan is the longest that a broker counts as shedding after it last did.
+	shedSpan = time.Second
 )
 
 // Some errors of Allocate.
@@ -49,6 +51,7 @@ type ask struct {
 	failures int
 	sends    int
 	youngTil mono.Time // Zero once it no longer counts against the window.
+	placed   bool      // It counts in requests.placed too.
 }
 
 type requests struct {
@@ -56,6 +59,8 @@ type requests struct {
 	sum   grant.Resources         // Of the requests in held.
 	asked []*ask
 	young int // How many of asked count against the window.
+	// placed is how many of those Ready made, and has not had to repeat.
+	placed int
 
 	stops
 	rounds
@@ -75,9 +80,42 @@ func (c *Core) Window() int {
 	return c.openWindow()
 }
 
-func (c *Core) openWindow() int { return max(0, min(c.wholeWindow()-c.young, c.room())) }
+func (c *Core) openWindow() int {
+	if c.allShed() {
+		return 0
+	}
+	return max(0, min(c.unusedWindow(), c.room()))
+}
 
 func (c *Core) room() int { return mostWindows*minWindow - len(c.asked) }
+
+// unusedWindow keeps half of the window for Ready. While answers are late, retries and requests that were made elsewhere could fill all of it.
+func (c *Core) unusedWindow() int {
+	unused := c.wholeWindow() - c.young
+	if c.placing {
+		return max(unused, c.wholeWindow()/2-c.placed)
+	}
+	return unused
+}
+
+// count has a request that is sent now count against the window.
+func (r *requests) count(now mono.Time, a *ask, placed bool) {
+	r.discount(a)
+	a.youngTil, a.placed = now.Add(r.span()), placed
+	if r.young++; placed {
+		r.placed++
+	}
+}
+
+func (r *requests) discount(a *ask) {
+	if a.youngTil != 0 {
+		r.young--
+	}
+	if a.placed {
+		r.placed--
+	}
+	a.youngTil, a.placed = 0, false
+}
 
 // Admits reports whether the pool's total leaves room for a request. One that it does not would be refused.
 func (c *Core) Admits(request grant.Resources) bool { return c.total.Admits(c.sum.Add(request)) }
@@ -126,11 +164,11 @@ func (c *Core) allocate(now mono.Time, id container.ID, node *Node, version gran
 	a := c.spareAsks.get()
 	*a = ask{
 		Request: api.Request{ID: id, Node: node.Grant.Node, Version: version, Spec: spec},
-		entry:   e, index: len(c.asked), youngTil: now.Add(c.span()),
+		entry:   e, index: len(c.asked),
 	}
 	e.ask = a
 	c.asked = append(c.asked, a)
-	c.young++
+	c.count(now, a, c.placing)
 	c.post(now, a)
 	c.handler.Changed(now, node)
 	return nil
@@ -196,9 +234,8 @@ func (c *Core) tendRequests(now mono.Time) {
 	// Retries are paced, so that a recovering broker is not flooded. But new requests can't shut them out.
 	retries := max(c.wholeWindow()-c.young, c.wholeWindow()/2)
 	for _, a := range c.asked {
-		if a.youngTil != 0 && now >= a.youngTil {
-			a.youngTil = 0
-			c.young--
+		if now >= a.youngTil {
+			c.discount(a)
 		}
 		if n := a.entry.node; n.conn != nil && n.Grant.Version.Epoch != a.epoch {
 			a.conn, a.due = nil, now // The node has a new link, whose broker can answer. The old one may be deaf.
@@ -208,10 +245,8 @@ func (c *Core) tendRequests(now mono.Time) {
 		case a.conn != nil:
 			c.retryLater(now, a)
 		case retries > 0:
-			if retries--; a.youngTil == 0 {
-				c.young++
-			}
-			a.youngTil = now.Add(c.span())
+			retries--
+			c.count(now, a, false)
 			c.post(now, a)
 		}
 	}
@@ -271,6 +306,10 @@ func (c *Core) Answers(now mono.Time, conn Tag, answers []api.Answer) {
 		case api.Unknown, api.Unavailable, api.Expired: // A retry carries a cursor that has not expired.
 			if e.ask.conn == l {
 				c.retryLater(now, e.ask)
+				if answer.RetryAfter > 0 {
+					e.ask.due = now.Add(min(answer.RetryAfter, answerWithin))
+					l.shedUntil = max(l.shedUntil, now.Add(min(answer.RetryAfter, shedSpan)))
+				}
 			}
 		}
 	}
@@ -298,9 +337,7 @@ func (c *Core) dropAsk(e *entry) {
 	a, last := e.ask, c.asked[len(c.asked)-1]
 	c.asked[a.index], last.index = last, a.index
 	c.asked = c.asked[:len(c.asked)-1]
-	if a.youngTil != 0 {
-		c.young--
-	}
+	c.discount(a)
 	e.ask = nil
 	c.spareAsks.put(a)
 }

@@ -50,6 +50,7 @@ type rig struct {
 	quiet map[string]bool // These brokers' streams say nothing.
 	stuck map[string]bool // These speak, but their stamps stand still.
 	from  grant.Cursor    // What Opened returns.
+	place func()          // What Ready does, if anything.
 
 	openTag    Tag
 	openCalls  []api.Open
@@ -93,8 +94,12 @@ type rigHandler struct{ *rig }
 
 func (r rigHandler) Opened(mono.Time, *api.Opened) grant.Cursor { return r.from }
 func (r rigHandler) Changed(mono.Time, *Node)                   { r.changes++ }
-func (r rigHandler) Ready(mono.Time, *Core)                     { r.readies++ }
 func (r rigHandler) Lost(mono.Time)                             { r.told = append(r.told, "lost") }
+func (r rigHandler) Ready(mono.Time, *Core) {
+	if r.readies++; r.place != nil {
+		r.place()
+	}
+}
 func (r rigHandler) Ended(_ mono.Time, record *container.Record) {
 	r.told = append(r.told, fmt.Sprint(record.ID, " ", record.State))
 }

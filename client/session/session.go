@@ -57,6 +57,7 @@ type Core struct {
 
 	lastTag  Tag
 	nextTick mono.Time
+	placing  bool // The Handler's Ready is running.
 
 	session      api.Session // Zero between sessions.
 	openedAt     int64       // As in [api.Opened].
@@ -112,7 +113,9 @@ func (c *Core) Step(now mono.Time) {
 		c.tendNodes(now)
 	}
 	if c.show(now); c.shown {
+		c.placing = true
 		c.handler.Ready(now, c)
+		c.placing = false
 	}
 	c.observer.Flush()
 	c.sendRequests(now)

@@ -43,11 +43,20 @@ type view struct {
 	lowering []*Node // Their amounts wait for ends.
 	resting  []*Node
 	total    grant.Total // The pool's.
-	shown    bool        // The Handler is told of changes.
+	calendar *api.Calendar
+	shown    bool // The Handler is told of changes.
 }
 
 // Nodes returns every node seen so far, by Index. The caller must not change the slice.
 func (c *Core) Nodes() []*Node { return c.nodes }
+
+// Windows returns the pool's, as in [api.Calendar]. They come with a broker's first grants, or before. The caller must not change the slice.
+func (c *Core) Windows() []grant.Window {
+	if c.calendar == nil {
+		return nil
+	}
+	return c.calendar.Windows
+}
 
 // Node returns the node of that name, or nil.
 func (c *Core) Node(name string) *Node { return c.byName[name] }

@@ -28,7 +28,8 @@ const (
 // congestion sizes the window as TCP Vegas does: by the time that answers spend in queues, and not by their distance
 // (journal/designs/adaptive-window.md). The zero value is the smallest window.
 type congestion struct {
-	extra int // Beyond minWindow.
+	extra int  // Beyond minWindow.
+	far   bool // Even the quickest answers take longer than wideSpan.
 
 	// The present period lasts windowSpan, and then until a request that was made in it is answered.
 	from          mono.Time
@@ -39,8 +40,9 @@ type congestion struct {
 func (g *congestion) wholeWindow() int { return minWindow + g.extra }
 
 // span is how long a request counts against the window. A wide window must count late ones too, or it would not close as a queue builds.
+// Where no answer could come in that time, a longer span would only lower the pace.
 func (g *congestion) span() time.Duration {
-	if g.extra > 0 {
+	if g.extra > 0 && !g.far {
 		return wideSpan
 	}
 	return windowSpan
@@ -64,7 +66,7 @@ func (g *congestion) observe(now, sent mono.Time, quickest time.Duration, nodes 
 	default: // A window that is not used proves nothing, and the next burst would fill it at once.
 		size -= size / 16
 	}
-	*g = congestion{extra: min(max(size, minWindow, nodes/nodesPerRequest), maxWindow) - minWindow, from: now}
+	*g = congestion{extra: min(max(size, minWindow, nodes/nodesPerRequest), maxWindow) - minWindow, far: quickest > wideSpan, from: now}
 }
 
 // quickest is the least time that a broker has lately taken to answer.

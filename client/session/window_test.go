@@ -8,6 +8,7 @@ import (
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
 )
 
@@ -51,6 +52,49 @@ func TestTheWindowFindsWhatAFarBrokerCanTakeAndKeepsItsQueueShort(t *testing.T) 
 		answered, slowest := openRig(t).saturate(5, away, perSecond)
 		if answered < perSecond*95/100 || slowest > away+2*queueingAllowed {
 			t.Errorf("%v away: %d answers a second of %d, the slowest in %v", away, answered, perSecond, slowest)
+		}
+	}
+}
+
+func TestAWindowThatWidensNeverSlowsAVeryFarScheduler(t *testing.T) {
+	const leastPace = minWindow * int(time.Second/(windowSpan+Tick/2))
+	if answered, _ := openRig(t).saturate(4, time.Second, 1_000_000); answered <= leastPace {
+		t.Errorf("%d answers a second, where the least window allows %d", answered, leastPace)
+	}
+}
+
+func TestOtherRequestsCannotShutOutNewWork(t *testing.T) {
+	for name, sendOthers := range map[string]func(r *rig, round int){
+		"made outside Ready": func(r *rig, round int) { r.allocateMany(fmt.Sprint("other", round), minWindow) },
+		"retries": func(r *rig, round int) {
+			if round == 0 {
+				r.allocateMany("other", 20*minWindow)
+				r.Failed(r.now, r.tagOf("a"))
+				r.pass(2 * firstRetry)
+				r.feed("b", api.Feed{Grants: []grant.Grant{r.Node("n").Grant}})
+			}
+		},
+	} {
+		r, placed := openRig(t), 0
+		for round := range int(time.Second / Tick) {
+			sendOthers(r, round)
+			r.place = func() {
+				room := r.Window()
+				r.allocateMany(fmt.Sprint("new", r.now), room)
+				placed += room
+			}
+			r.pass(Tick)
+		}
+		if want := int(time.Second/windowSpan) * minWindow / 2; placed != want {
+			t.Errorf("beside requests that were %s, %d were placed, want %d", name, placed, want)
+		}
+	}
+}
+
+func (r *rig) allocateMany(prefix string, count int) {
+	for i := range count {
+		if err := r.Allocate(r.now, container.ID(fmt.Sprint(prefix, "-", i)), r.Node("n"), oneCore); err != nil {
+			r.t.Fatal(err)
 		}
 	}
 }

@@ -45,7 +45,7 @@ type benchCmd struct {
 
 func (c *benchCmd) Run(ctx context.Context) error {
 	options := bench.Options{
-		Source: bench.Source{Path: c.File, Scale: c.Scale, Seed: c.Seed}, Policy: c.Policy,
+		Source: bench.Source{Path: c.File, Scale: c.Scale, Seed: c.Seed, Jobs: c.Jobs, Ushers: c.Ushers}, Policy: c.Policy,
 		Brokers: c.Brokers, LedgerApart: c.LedgerApart, BrokerCores: c.BrokerCores, ProbeAt: c.ProbeAt,
 		Load: bench.Load{Hollow: c.Hollow, Teams: c.Teams, ZoneRoundTrip: c.ZoneRoundTrip}, Tail: c.Tail,
 		History: c.History, Keep: c.Keep, Profile: c.Profile, Console: c.Console, Progress: os.Stderr,

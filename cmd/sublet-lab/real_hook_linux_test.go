@@ -27,6 +27,7 @@ fleet:
     cpu: 2
     memory: 1Gi
     start_hook: %v
+    ushers: off
     services:
       - {name: old, until: 2s, cpu_request: 0.1, memory_request: 32Mi, p99_target: 10s, cpu: {points: [[0s, 0.3]]}, memory: {points: [[0s, 0.5]]}}
       - {name: new, from: 1s, cpu_request: 0.1, memory_request: 32Mi, p99_target: 10s, cpu: {points: [[0s, 0.3]]}, memory: {points: [[0s, 0.5]]}}

@@ -21,7 +21,7 @@ name: real
 duration: 6s
 brokers: 1
 fleet:
-  - {name: a, nodes: 1, cpu: 2, memory: 1Gi, services: [{name: s, cpu_request: 0.5, memory_request: 64Mi,
+  - {name: a, nodes: 1, cpu: 2, memory: 1Gi, ushers: off, services: [{name: s, cpu_request: 0.5, memory_request: 64Mi,
      p99_target: 10s, cpu: {points: [[0s, 0.3]]}, memory: {points: [[0s, 0.5]]}}]}
 batch: {per_hour: backlog, tasks: [{share: 1, cpu: 0.25, memory: 48Mi, median: 500ms, sigma: 0, max: 1s}]}
 faults: [{at: 3s, do: kill, target: agents, for: 1s}]

@@ -18,11 +18,13 @@ import (
 
 // scenarioFlags is what bench and replay run.
 type scenarioFlags struct {
-	File    string  `arg:"" help:"The scenario file."`
-	Scale   float64 `env:"-" default:"1" placeholder:"F" help:"Multiply the nodes, the arrivals and the faulty nodes by this."`
-	Policy  string  `env:"-" default:"sublet" placeholder:"P" help:"How nodes lend: sublet (default), cpu.idle, static, koordinator, koordinator-tuned or katalyst."`
-	Seed    *uint64 `env:"-" placeholder:"N" help:"Use this seed in place of the scenario's."`
-	History string  `env:"-" placeholder:"DIR" help:"Save the run's history in this folder, for 'sublet check'."`
+	File    string            `arg:"" help:"The scenario file."`
+	Scale   float64           `env:"-" default:"1" placeholder:"F" help:"Multiply the nodes, the arrivals and the faulty nodes by this."`
+	Policy  string            `env:"-" default:"sublet" placeholder:"P" help:"How nodes lend: sublet (default), cpu.idle, static, koordinator, koordinator-tuned or katalyst."`
+	Seed    *uint64           `env:"-" placeholder:"N" help:"Use this seed in place of the scenario's."`
+	Jobs    bool              `env:"-" help:"Split each line of the mix into jobs, whose tasks are alike in their pages."`
+	Ushers  scenario.Ushering `env:"-" enum:",all,batch,off" default:"" placeholder:"WHOSE" help:"Whose threads the nodes' ushers move, in place of the scenario's setting: all, batch or off."`
+	History string            `env:"-" placeholder:"DIR" help:"Save the run's history in this folder, for 'sublet check'."`
 }
 
 func (f *scenarioFlags) read() (*scenario.Scenario, error) {
@@ -33,12 +35,21 @@ func (f *scenarioFlags) read() (*scenario.Scenario, error) {
 	if f.Seed != nil {
 		s.Seed = *f.Seed
 	}
+	if f.Jobs {
+		s.Batch.SplitIntoJobs()
+	}
+	s.SetUshers(f.Ushers)
 	return s.Scale(f.Scale)
+}
+
+type learnedFlag struct {
+	Learned replay.Past `env:"-" enum:",alike,calm" default:"" placeholder:"PAST" help:"Run under 'worst_surge: learned', after a day on which the services were alike, or calm."`
 }
 
 type replayCmd struct {
 	scenarioFlags
 	reportFlags
+	learnedFlag
 
 	CPUs        uint16 `name:"cpus" env:"-" placeholder:"N" help:"Use at most this many CPUs. The report is the same."`
 	Clusters    uint16 `env:"-" placeholder:"N" help:"Deal the nodes out to this many separate clusters. By default only very long runs are."`
@@ -59,7 +70,9 @@ func (c *replayCmd) Run(ctx context.Context) (err error) {
 		return badInput(err)
 	}
 	var events replay.Mischief
-	if c.FleetPolicy != "" {
+	if c.FleetPolicy != "" && c.Learned != "" {
+		return badInput(errors.New("--learned sets a policy of its own, so it can't go with --fleet-policy"))
+	} else if c.FleetPolicy != "" {
 		source, err := os.ReadFile(c.FleetPolicy)
 		if err != nil {
 			return badInput(err)
@@ -80,7 +93,7 @@ func (c *replayCmd) Run(ctx context.Context) (err error) {
 	sometimes.Do(func() {})
 	result, err := replay.Run(ctx, s, replay.Options{
 		Policy: c.Policy, Lending: lending, Scale: c.Scale, CPUs: int(c.CPUs), Clusters: int(c.Clusters),
-		History: c.History, Mischief: events,
+		History: c.History, Mischief: events, Past: c.Learned,
 		Progress: func(at time.Duration) {
 			sometimes.Do(func() {
 				fmt.Fprintf(os.Stderr, "at %v, after %v\n", at.Round(time.Second), time.Since(began).Round(time.Second))

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -16,19 +17,23 @@ import (
 
 	"sublet.example/sublet/internal/lab/judge/report"
 	"sublet.example/sublet/internal/lab/replay"
+	"sublet.example/sublet/internal/lab/scenario"
 )
 
 type searchCmd struct {
-	Seed         uint64 `env:"-" default:"1" placeholder:"N" help:"The first seed (default: ${default})."`
-	Count        uint64 `env:"-" default:"1000" placeholder:"N" help:"How many seeds to try (default: ${default})."`
-	CPUs         uint16 `name:"cpus" env:"-" placeholder:"N" help:"Use at most this many CPUs."`
-	Surges       bool   `env:"-" xor:"kind" help:"Draw harsh surges, spikes and rollouts in place of the protocol's faults, and sum up harvest and guards too."`
-	Rushes       bool   `env:"-" xor:"kind" help:"Like --surges, but draw one milder rush, with no rollout and no fault."`
-	Hostile      bool   `env:"-" help:"Put a random, hostile planner inside the envelope, in place of Sublet's."`
-	NoOvercommit bool   `env:"-" help:"Lend as a pool with 'overcommit: false' does."`
-	Verbose      bool   `env:"-" help:"Print a line for each seed, not only for the first failures."`
-	Show         bool   `env:"-" help:"Try only the first seed, and print its scenario, its events and its report."`
-	Node         string `env:"-" placeholder:"NAME" help:"Like --show, but print only this node's events, and each of its steps."`
+	learnedFlag
+
+	Seed         uint64            `env:"-" default:"1" placeholder:"N" help:"The first seed (default: ${default})."`
+	Count        uint64            `env:"-" default:"1000" placeholder:"N" help:"How many seeds to try (default: ${default})."`
+	CPUs         uint16            `name:"cpus" env:"-" placeholder:"N" help:"Use at most this many CPUs."`
+	Surges       bool              `env:"-" xor:"kind" help:"Draw harsh surges, spikes and rollouts in place of the protocol's faults, and sum up harvest and guards too."`
+	Rushes       bool              `env:"-" xor:"kind" help:"Like --surges, but draw one milder rush, with no rollout and no fault."`
+	Hostile      bool              `env:"-" help:"Put a random, hostile planner inside the envelope, in place of Sublet's."`
+	NoOvercommit bool              `env:"-" help:"Lend as a pool with 'overcommit: false' does."`
+	Ushers       scenario.Ushering `env:"-" enum:"all,batch,off" default:"off" help:"Whose threads the nodes' ushers move: all, batch or off (default: ${default}). Their faults are drawn too."`
+	Verbose      bool              `env:"-" help:"Print a line for each seed, not only for the first failures."`
+	Show         bool              `env:"-" help:"Try only the first seed, and print its scenario, its events and its report."`
+	Node         string            `env:"-" placeholder:"NAME" help:"Like --show, but print only this node's events, and each of its steps."`
 }
 
 // failuresShown is how many failures a search describes, unless it is verbose.
@@ -41,8 +46,8 @@ func (c *searchCmd) draw(seed uint64) replay.Trial {
 	} else if c.Rushes {
 		draw = replay.DrawRush
 	}
-	t := draw(seed)
-	if c.NoOvercommit {
+	t := draw(seed).WithUshers(c.Ushers)
+	if t.Past = c.Learned; c.NoOvercommit {
 		t = t.WithoutOvercommit()
 	}
 	if c.Hostile {
@@ -52,6 +57,9 @@ func (c *searchCmd) draw(seed uint64) replay.Trial {
 }
 
 func (c *searchCmd) Run(ctx context.Context) error {
+	if c.Learned != "" && !c.Surges && !c.Rushes {
+		return badInput(errors.New("--learned needs --surges or --rushes"))
+	}
 	if c.Show || c.Node != "" {
 		return c.show(ctx)
 	}

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"syscall"
 
-	"connectrpc.com/connect"
 	"github.com/alecthomas/kong"
 	"golang.org/x/term"
 
@@ -70,8 +69,6 @@ func (c *execCmd) Run(ctx context.Context) error {
 		return exitError{Code: int(code)}
 	case errors.Is(err, syscall.EPIPE):
 		return exitError{Code: exitBrokenPipe}
-	case connect.CodeOf(err) == connect.CodeUnimplemented:
-		return exitError{Code: exitNotRun, Err: errors.New("a scheduler or a broker is of 0.3.0, which has no exec")}
 	case ctx.Err() != nil:
 		return exitError{Code: exitInterrupted}
 	default:

@@ -19,6 +19,7 @@ import (
 
 type explainCmd struct {
 	Node      explainNodeCmd      `cmd:"" help:"Show the arithmetic from a node's capacity to its grant, and the limit that binds."`
+	Service   explainServiceCmd   `cmd:"" help:"Show what a service asks of its nodes, how it fares, and its worst nodes."`
 	Container explainContainerCmd `cmd:"" help:"Say what became of a container, and why."`
 	Task      explainTaskCmd      `cmd:"" help:"Say why a task is waiting."`
 }

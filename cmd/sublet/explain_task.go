@@ -28,6 +28,7 @@ var waits = map[pb.WaitReason]struct{ why, advice string }{
 	pb.WaitReason_WAIT_REASON_BEHIND_OTHERS: {"behind others", "Room goes to the team that is furthest below its share, and there by priority, then --finish-by, then age."},
 	pb.WaitReason_WAIT_REASON_MAX_RUNNING:   {"at its job's limit", "It starts as the job's other tasks end, in order of index."},
 	pb.WaitReason_WAIT_REASON_GROUP:         {"waiting for its group", "They start by themselves once there is room for all. A smaller group starts sooner."},
+	pb.WaitReason_WAIT_REASON_WINDOW:        {"waiting for a window to pass", "It starts by itself afterwards. If it needs less time, give it a shorter --deadline, as 'sublet job update' can."},
 	pb.WaitReason_WAIT_REASON_NO_SESSION:    {"no session", "An operator can see why with 'sublet schedulers' and 'sublet status'."},
 }
 

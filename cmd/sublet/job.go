@@ -40,6 +40,7 @@ type jobCmd struct {
 	Show   jobShowCmd   `cmd:"" help:"Show a job's spec, what it has used, and its tasks' attempts."`
 	Logs   jobLogsCmd   `cmd:"" help:"Show the output of a job's tasks, in order of index."`
 	Fetch  jobFetchCmd  `cmd:"" help:"Save the output and the named files of a job's tasks in a folder."`
+	Update jobUpdateCmd `cmd:"" help:"Change the priority, the deadline or the finish-by time of a job that has not ended."`
 	Retry  jobRetryCmd  `cmd:"" help:"Run a job's failed tasks again, and revive the jobs that were cancelled because of it."`
 	Cancel jobCancelCmd `cmd:"" help:"End jobs for good."`
 }
@@ -187,7 +188,7 @@ func awaitJob(ctx context.Context, remote *queueclient.Remote, id uint64) (*pb.J
 		default:
 			return nil, err
 		}
-		_ = mono.Sleep(ctx, wait-time.Since(asked)) // A call that fails has not waited, nor has a scheduler of 0.3.0.
+		_ = mono.Sleep(ctx, wait-time.Since(asked)) // A call that fails has not waited.
 	}
 	show(shown, true)
 	code := exitInterrupted

@@ -50,7 +50,7 @@ func TestRunRefusesAnOutputThatWouldLeaveItsFolder(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, output := range []string{"out/", "out/x", "out/*", "../x"} {
-		if _, err := savedAs([]string{output}); err == nil {
+		if _, err := savedAs([]string{output}, true); err == nil {
 			t.Errorf("%s is accepted", output)
 		}
 	}

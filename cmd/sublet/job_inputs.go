@@ -24,7 +24,6 @@ import (
 	"sublet.example/sublet/internal/base/archive"
 	"sublet.example/sublet/internal/base/entries"
 	"sublet.example/sublet/internal/batch/queue"
-	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/ops/results"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	v1 "sublet.example/sublet/proto/sublet/v1"
@@ -256,18 +255,6 @@ func addToTask(ctx context.Context, up *uploader, task *pb.JobTask, index int, o
 	}
 	part := apipb.SpecFrom(&v1.Spec{Args: task.GetArgs(), Files: task.GetFiles(), Stdin: task.GetStdin()})
 	return moveToStore(up, task.GetFiles(), apipb.SpecSize(part)-room, taskTooLarge)
-}
-
-// checkNeedsHeeded fails if a scheduler is of 0.3.0, which would drop a task's secrets, and leave its folders packed.
-func checkNeedsHeeded(ctx context.Context, remote *queueclient.Remote, needs queue.Needs) error {
-	if !needs.Any() {
-		return nil
-	}
-	err := checkStreaming(ctx, &remote.Inputs) // That call came in the same release.
-	if errors.Is(err, errOldScheduler) {
-		return errors.New("a scheduler is of 0.3.0, which has no secrets, folders, globs or large files; nothing was submitted")
-	}
-	return err
 }
 
 // distinctPaths returns where some files land. It fails if one would replace another, or one of taken.

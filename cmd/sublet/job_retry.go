@@ -40,8 +40,6 @@ func (c *jobRetryCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("retry job %d: %w, so try again with --key %s", c.Job, err, request.GetKey())
 	case connect.CodeOf(err) == connect.CodeInvalidArgument:
 		return badInput(fmt.Errorf("retry job %d: %w", c.Job, err))
-	case connect.CodeOf(err) == connect.CodeUnimplemented:
-		return fmt.Errorf("retry job %d: the scheduler is of 0.3.0; upgrade it first", c.Job)
 	case err != nil:
 		return fmt.Errorf("retry job %d: %w", c.Job, err)
 	}

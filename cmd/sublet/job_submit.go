@@ -51,15 +51,6 @@ func (c *jobSubmitCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkSchedulers(ctx, remote); err != nil {
-		return err
-	}
-	if err := checkOptionsHeeded(ctx, remote, request); err != nil {
-		return err
-	}
-	if err := checkNeedsHeeded(ctx, remote, queue.NeedsOfJob(request)); err != nil {
-		return err
-	}
 	// An interrupt must not leave behind a job whose id nobody knows.
 	reply, err := queueclient.Add(context.WithoutCancel(ctx), remote, queueclient.API.SubmitJob, request)
 	switch {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -14,7 +13,6 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/queue"
-	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -63,10 +61,10 @@ func optionalBytes(flag, text string) (int64, error) {
 	return int64(size), nil
 }
 
-// optionFlags has the flag for each field that is new since 0.3.0.
+// optionFlags has the flag for each of a job's options.
 var optionFlags = map[string]string{
 	"first_index": "--array", "max_running": "--max-running", "retry_delay": "--retry-delay", "max_memory_bytes": "--max-memory",
-	"after_any": "--after-any", "together": "--together", "finish_by": "--finish-by", "spec.outputs": "--output",
+	"after_any": "--after-any", "together": "--together", "finish_by": "--finish-by", "deadline": "--deadline", "spec.outputs": "--output",
 }
 
 // byFlag puts the flag that the user typed in the place of the field that an error names.
@@ -75,15 +73,6 @@ func byFlag(err error) error {
 		return fmt.Errorf("%s: %s", optionFlags[bad.Field], bad.Problem)
 	}
 	return err
-}
-
-// checkOptionsHeeded fails if a scheduler would drop a part of a request. A leader of 0.3.0 can't say so itself.
-func checkOptionsHeeded(ctx context.Context, remote *queueclient.Remote, m *pb.SubmitJobRequest) error {
-	field := queue.NewerField(m)
-	if field == "" {
-		return nil
-	}
-	return checkHeeded(ctx, remote, optionFlags[field])
 }
 
 // parseArray reads N or FIRST-LAST.

@@ -13,8 +13,8 @@ func TestEachProgramLinksOnlyWhatItsRoleNeeds(t *testing.T) {
 	const internal = "sublet.example/sublet/internal/"
 	testCode := []string{internal + "lab", "github.com/rogpeppe/go-internal/testscript", "github.com/chromedp"}
 	for program, banned := range map[string][]string{
-		"sublet":        append([]string{internal + "command", "k8s.io", "gvisor.dev", "github.com/containerd", "github.com/cockroachdb", "github.com/minio"}, testCode...),
-		"sublet-server": append([]string{"k8s.io", "gvisor.dev", "github.com/containerd"}, testCode...),
+		"sublet":        append([]string{internal + "command", "k8s.io", "github.com/containerd", "github.com/cockroachdb", "github.com/minio"}, testCode...),
+		"sublet-server": append([]string{"k8s.io", "github.com/containerd"}, testCode...),
 		"sublet-agent":  append([]string{"github.com/cockroachdb"}, testCode...),
 		"sublet-kube":   testCode,
 		"sublet-keeper": {internal + "lab", internal + "broker", internal + "ledger", internal + "batch", internal + "ops", "testing", "net/http", "k8s.io"},

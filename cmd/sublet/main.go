@@ -31,13 +31,15 @@ type commands struct {
 	Console    consoleCmd    `cmd:"" help:"Serve the web console to a browser on this machine."`
 	Nodes      nodesCmd      `cmd:"" help:"List nodes."`
 	Pools      poolsCmd      `cmd:"" help:"List pools."`
+	Services   servicesCmd   `cmd:"" help:"List services, each summed over the fleet."`
 	Containers containersCmd `cmd:"" help:"List running containers, or the latest kills."`
-	Explain    explainCmd    `cmd:"" help:"Say why a node lends what it does, why a container was killed, or why a task waits."`
+	Explain    explainCmd    `cmd:"" help:"Say why a node lends what it does, how a service fares, why a container was killed, or why a task waits."`
 	Cordon     cordonCmd     `cmd:"" help:"Close nodes or a pool to new work."`
 	Drain      drainCmd      `cmd:"" help:"Close nodes, and empty them by a deadline."`
 	Uncordon   uncordonCmd   `cmd:"" help:"Undo a cordon or a drain."`
 	Stop       stopCmd       `cmd:"" help:"Stop lending in a pool or the whole fleet, and kill its batch work."`
 	Resume     resumeCmd     `cmd:"" help:"Undo 'stop'."`
+	Service    serviceCmd    `cmd:"" help:"Pause and resume lending beside one service."`
 	Policy     policyCmd     `cmd:"" help:"Read, preview, change and roll back the fleet's policy."`
 
 	Ledger handedCmd `cmd:"" passthrough:"" program:"sublet-server" help:"Run and operate the ledger's members."`
@@ -52,6 +54,7 @@ type commands struct {
 	Compare       handedCmd `cmd:"" passthrough:"" program:"sublet-lab" help:"Replay scenarios under each lending policy, and print a table."`
 
 	ConvertQueue handedCmd `cmd:"" passthrough:"" program:"sublet-server" help:"Convert a queue that release 0.1.0 stored, so that a scheduler can start from it."`
+	ConvertStore handedCmd `cmd:"" passthrough:"" program:"sublet-server" help:"Record a checksum for each checkpoint that a release before 0.5.0 saved, so that its task can go on from it."`
 
 	Version    versionCmd    `cmd:"" help:"Print the version."`
 	Completion completionCmd `cmd:"" help:"Print the script that completes these commands in a shell."`

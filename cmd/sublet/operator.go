@@ -36,6 +36,8 @@ func (c *fleetFlags) call(f func(*operator.Client) error) error {
 		return badInput(errors.New(text))
 	case connect.CodePermissionDenied:
 		return fmt.Errorf("%s; use an operator's certificate, with --certs or SUBLET_CERTS", text)
+	case connect.CodeUnimplemented:
+		return errors.New("the broker is of an older release, which lacks this command; upgrade it")
 	case connect.CodeUnavailable:
 		return fmt.Errorf("%s; check --brokers and --certs, and then 'sublet ledger status'", text)
 	default:

@@ -28,7 +28,7 @@ type policyCmd struct {
 	Set      policySetCmd      `cmd:"" help:"Put a policy in force."`
 	History  policyHistoryCmd  `cmd:"" help:"List the versions, with who made each and why."`
 	Rollback policyRollbackCmd `cmd:"" help:"Put an earlier version in force again."`
-	Closures policyClosuresCmd `cmd:"" help:"List the stops, cordons and drains that commands have set."`
+	Closures policyClosuresCmd `cmd:"" help:"List the stops, cordons, drains and pauses that commands have set."`
 }
 
 type policyGetCmd struct {

@@ -38,6 +38,7 @@ type runCmd struct {
 	Stdin   *string  `env:"-" xor:"stdin" placeholder:"LOCAL" help:"Give it this file as its standard input. The default is this command's own, unless that is a terminal; - reads even that."`
 	NoStdin bool     `short:"n" env:"-" xor:"stdin" help:"Leave standard input unread, and give it an empty one."`
 	Output  []string `env:"-" sep:"none" xor:"wait" placeholder:"PATH" help:"A file, a folder/ or a glob that it writes, to be saved here: at the same path, or by its name if that is absolute."`
+	Merge   bool     `env:"-" help:"Save a folder/ or a glob into a folder that exists, file by file, as cp -r does."`
 	Detach  bool     `short:"d" xor:"wait" help:"Print the task's id, and don't wait."`
 }
 
@@ -60,7 +61,7 @@ type specFlags struct {
 	Mount         []string          `env:"-" sep:"none" placeholder:"SOURCE[:TARGET][:ro]" help:"Show it one of the node's shared or visible folders, or a part of one."`
 	Priority      int32             `placeholder:"N" help:"Higher starts sooner and is reclaimed later."`
 	Notice        time.Duration     `help:"The time from SIGTERM to SIGKILL, when there is time."`
-	Deadline      time.Duration     `help:"Kill it after running for this long."`
+	Deadline      time.Duration     `help:"Kill it after running for this long. The scheduler plans by it too, so it should not be far too long."`
 	Patience      time.Duration     `help:"Move it after waiting out a surge for this long, 2m to 24h (default: the pool's)."`
 
 	Command []string `arg:"" optional:"" last:"" help:"The command and its arguments, after --."`
@@ -109,37 +110,8 @@ func (c *specFlags) spec() (*container.Spec, error) {
 	return spec, apipb.CheckSpec(spec)
 }
 
-// checkSchedulers fails if a flag is set that one of the schedulers would drop, as 0.3.0 does with the fields that it lacks.
-func (c *specFlags) checkSchedulers(ctx context.Context, remote *queueclient.Remote) error {
-	var flag string
-	switch {
-	case len(c.NodeSelector) > 0:
-		flag = "--node-selector"
-	case len(c.Port) > 0:
-		flag = "--port"
-	case len(c.Mount) > 0:
-		flag = "--mount"
-	case c.SpreadZones:
-		flag = "--spread-zones"
-	case c.Patience != 0:
-		flag = "--patience"
-	default:
-		return nil
-	}
-	return checkHeeded(ctx, remote, flag)
-}
-
-// checkHeeded fails if a scheduler is of 0.3.0, and names the flag that it would drop.
-func checkHeeded(ctx context.Context, remote *queueclient.Remote, flag string) error {
-	err := checkStreaming(ctx, &remote.Inputs) // That call came in the same release.
-	if errors.Is(err, errOldScheduler) {
-		return fmt.Errorf("%s: a scheduler is of 0.3.0, and would ignore it; nothing was submitted", flag)
-	}
-	return err
-}
-
 func (c *runCmd) Run(ctx context.Context) error {
-	saveAs, err := savedAs(c.Output)
+	saveAs, err := savedAs(c.Output, c.Merge)
 	if err != nil {
 		return badInput(err)
 	}
@@ -152,17 +124,8 @@ func (c *runCmd) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	remote := c.remote(credentials)
-	if err := c.checkSchedulers(ctx, remote); err != nil {
-		return exitError{Code: exitNotRun, Err: err}
-	}
-	if err := checkNeedsHeeded(ctx, remote, queue.NeedsOf([]queue.Submission{{Spec: spec}})); err != nil {
-		return exitError{Code: exitNotRun, Err: err}
-	}
 	if stream != nil {
 		defer stream.Close()
-		if err := checkStreaming(context.WithoutCancel(ctx), &remote.Inputs); err != nil {
-			return exitError{Code: exitNotRun, Err: err}
-		}
 	}
 	submit := remote.Submit
 	if c.Detach {
@@ -193,11 +156,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return abandon(ctx, remote, id)
 	}
-	// An old scheduler that was down at first may have come back, and run the task before any input was written.
-	if stream != nil && task.State == queue.Succeeded && errors.Is(checkStreaming(ctx, &remote.Inputs), errOldScheduler) {
-		return exitError{Code: exitNotRun, Err: fmt.Errorf("task %d may have run without its input: %w", id, errOldScheduler)}
-	}
-	return exitOf(id, &task, errors.Join(err, saveOutputs(ctx, &remote.Logs, &task, saveAs)))
+	return exitOf(id, &task, errors.Join(err, saveOutputs(ctx, &remote.Logs, &task, saveAs, c.Merge)))
 }
 
 // task returns what to submit, and its standard input if that is not in the spec.

@@ -12,7 +12,6 @@ import (
 	"os"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/api/apipb"
@@ -23,8 +22,6 @@ import (
 	"sublet.example/sublet/internal/ops/spool"
 	"sublet.example/sublet/internal/ops/terminal"
 	"sublet.example/sublet/mono"
-	pb "sublet.example/sublet/proto/sublet/v1"
-	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
 
 const (
@@ -35,15 +32,9 @@ const (
 	inputGrace = 20 * time.Millisecond
 	// detachGrace is how long a pipe has to show that it is empty, before --detach refuses it.
 	detachGrace = time.Second
-	// standbyWait is what a scheduler that is down adds to each check of them all.
-	standbyWait = 150 * time.Millisecond
 )
 
-var (
-	errDetachedPipe = errors.New("--detach: standard input has data, or may get some; add --stdin - to send it with the task, or -n to leave it unread")
-	errOldScheduler = errors.New("standard input is still open or too large for a spec, and a scheduler is too old to stream it; " +
-		"upgrade them all, or add -n if the task needs no input")
-)
+var errDetachedPipe = errors.New("--detach: standard input has data, or may get some; add --stdin - to send it with the task, or -n to leave it unread")
 
 // inputError is why a task can't be given its input. It has not been given an end of that either.
 type inputError struct{ error }
@@ -151,36 +142,6 @@ func (in *runInput) readFor(grace time.Duration, most int) (head []byte, whole b
 		}
 	}
 	return head, false, nil
-}
-
-// checkStreaming fails if any scheduler is of 0.3.0. It would run the task with an empty input, and a standby may take over.
-// It waits out a takeover as a submission does, and one that is still silent soon after another has answered is taken to be down.
-func checkStreaming(ctx context.Context, all *client.Inputs) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	answers := make(chan error, len(all.Clients))
-	for i := range all.Clients {
-		go func() {
-			one := &client.Inputs{Clients: all.Clients[i : i+1], Patience: all.Patience}
-			_, err := client.Call(ctx, one, subletv1connect.InputServiceClient.WriteInput, new(pb.WriteInputRequest))
-			answers <- err
-		}()
-	}
-	var failures []error
-	for range all.Clients {
-		switch err := <-answers; connect.CodeOf(err) {
-		case connect.CodeInvalidArgument, connect.CodeResourceExhausted: // It has the call.
-			time.AfterFunc(standbyWait, cancel)
-		case connect.CodeUnimplemented:
-			return errOldScheduler
-		default:
-			failures = append(failures, err)
-		}
-	}
-	if len(failures) < len(all.Clients) {
-		return nil
-	}
-	return fmt.Errorf("submit: %w", errors.Join(failures...))
 }
 
 // feedFrom returns a [scheduler.Attachment]'s Feed, which calls giveUp if a container can't have its input.

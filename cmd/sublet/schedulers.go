@@ -53,6 +53,11 @@ func (c *schedulersCmd) Run(ctx context.Context) error {
 	for _, loss := range queueclient.ZoneLosses(replies) {
 		terminal.Line(os.Stdout, "- %s", loss)
 	}
+	for _, reply := range replies {
+		if warning := reply.GetSecretsWarning(); warning != "" {
+			terminal.Line(os.Stdout, "- %s: %s", reply.GetName(), warning)
+		}
+	}
 	return err
 }
 

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/queue"
 	queueclient "sublet.example/sublet/internal/batch/queue/client"
@@ -79,7 +77,7 @@ func (c *secretSetCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = askOfSecrets(ctx, remote, queueclient.API.SetSecret, &pb.SetSecretRequest{Team: c.Team, Name: c.Name, Value: value})
+	_, err = ask(ctx, remote, queueclient.API.SetSecret, &pb.SetSecretRequest{Team: c.Team, Name: c.Name, Value: value})
 	return err
 }
 
@@ -105,7 +103,7 @@ func (c *secretListCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reply, err := askOfSecrets(ctx, remote, queueclient.API.ListSecrets, &pb.ListSecretsRequest{Team: c.Team})
+	reply, err := ask(ctx, remote, queueclient.API.ListSecrets, &pb.ListSecretsRequest{Team: c.Team})
 	switch {
 	case err != nil:
 		return err
@@ -130,19 +128,9 @@ func (c *secretDeleteCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reply, err := askOfSecrets(ctx, remote, queueclient.API.DeleteSecret, &pb.DeleteSecretRequest{Team: c.Team, Name: c.Name})
+	reply, err := ask(ctx, remote, queueclient.API.DeleteSecret, &pb.DeleteSecretRequest{Team: c.Team, Name: c.Name})
 	if err == nil && !reply.GetDeleted() { // A try whose answer was lost may have deleted it, so this is no failure.
 		notify(fmt.Sprintf("the team has no secret %s", c.Name))
 	}
 	return err
-}
-
-func askOfSecrets[Request, Reply any](
-	ctx context.Context, r *queueclient.Remote, method func(queueclient.API, context.Context, *Request) (*Reply, error), request *Request,
-) (*Reply, error) {
-	reply, err := ask(ctx, r, method, request)
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, errors.New("a scheduler is of 0.3.0, which has no secrets; upgrade them all first")
-	}
-	return reply, err
 }

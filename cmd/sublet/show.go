@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"sublet.example/sublet/container"
@@ -73,7 +72,7 @@ func (c *jobShowCmd) describe(ctx context.Context, remote *queueclient.Remote) (
 		request.PageSize = uint32(min(wanted-len(tasks), queue.MaxDescribed))
 		reply, err := ask(ctx, remote, queueclient.API.DescribeJob, request)
 		if err != nil {
-			return nil, blameOldScheduler(err)
+			return nil, err
 		}
 		tasks, request.From = append(tasks, reply.GetTasks()...), reply.GetNext()
 		if reply.GetNext() == 0 || len(tasks) >= wanted {
@@ -117,16 +116,9 @@ func (c *taskShowCmd) Run(ctx context.Context) error {
 func describeTask(ctx context.Context, remote *queueclient.Remote, id uint64) (*pb.DescribeTaskResponse, error) {
 	reply, err := ask(ctx, remote, queueclient.API.DescribeTask, &pb.DescribeTaskRequest{Id: id})
 	if err != nil {
-		return nil, fmt.Errorf("task %d: %w", id, blameOldScheduler(err))
+		return nil, fmt.Errorf("task %d: %w", id, err)
 	}
 	return reply, nil
-}
-
-func blameOldScheduler(err error) error {
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return fmt.Errorf("a scheduler of 0.3.0 can't show specs or attempts; upgrade every replica (%w)", err)
-	}
-	return err
 }
 
 // submission is what a job and a task both say of where they came from.

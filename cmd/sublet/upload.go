@@ -92,8 +92,6 @@ func (u *uploader) start(chunk container.Chunk, data []byte, why string) error {
 		switch code := connect.CodeOf(err); {
 		case err == nil:
 			return nil
-		case code == connect.CodeUnimplemented:
-			return badInput(fmt.Errorf("%s, and the scheduler is of 0.3.0, which can't put that in the store", why))
 		case code == connect.CodeFailedPrecondition, code == connect.CodeInvalidArgument, errors.As(err, new(exitError)):
 			return badInput(fmt.Errorf("%s: %w", why, err))
 		}

@@ -2,4 +2,5 @@
 # What /etc/sublet/cluster.env sets comes first.
 certs: /etc/sublet/agent
 # services: ['unit=web.service cpu=4 memory=8Gi']
+# ushers: auto
 # labels: {zone: a}

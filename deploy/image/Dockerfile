@@ -1,6 +1,6 @@
 # The image of the Helm chart. From the root of the repository:
 #
-#   docker buildx build -f deploy/image/Dockerfile --platform linux/amd64,linux/arm64 -t REGISTRY/sublet:0.5.0 --push .
+#   docker buildx build -f deploy/image/Dockerfile --platform linux/amd64,linux/arm64 -t REGISTRY/sublet:0.6.0 --push .
 FROM --platform=$BUILDPLATFORM docker.io/library/golang:1.26 AS build
 ARG TARGETARCH
 WORKDIR /src

@@ -67,6 +67,16 @@ groups:
         annotations:
           summary: "The broker on {{ $labels.instance }} takes no nodes."
           runbook: docs/runbook.md#subletbrokernotready
+      - alert: SubletBrokerShedding
+        expr: >-
+          sublet_broker_cpu_shortfall_ratio and sublet_broker_shedding == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The broker on {{ $labels.instance }} sheds starts and new links.
+            {{ if $value }}It needs at least {{ printf "%.1f" $value }} times its CPU.{{ else }}The ledger is too slow.{{ end }}
+          runbook: docs/runbook.md#subletbrokershedding
       - alert: SubletBrokersNearlyFull
         expr: >-
           sum(sublet_broker_links) > 0.9 * (sum(sublet_broker_max_links) - max(sublet_broker_max_links)) and

@@ -118,6 +118,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{alertname="SubletBrokerNotReady"}', value: 1}]
+  - name: SubletBrokerShedding
+    interval: 1m
+    input_series: # The second sheds only for the minute after a restart.
+      - {series: 'sublet_broker_shedding{instance="a"}', values: 1+0x70}
+      - {series: 'sublet_broker_cpu_shortfall_ratio{instance="a"}', values: 2+0x70}
+      - {series: 'sublet_broker_shedding{instance="b"}', values: 0+0x68 1 1}
+      - {series: 'sublet_broker_cpu_shortfall_ratio{instance="b"}', values: 0+0x68 2 2}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="SubletBrokerShedding"}', value: 1}]
   - name: SubletBrokersNearlyFull
     interval: 1m
     input_series:

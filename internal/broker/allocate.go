@@ -17,7 +17,7 @@ func (c *Core) Allocate(now mono.Time, session api.Session, requests []api.Reque
 	for i := range requests {
 		r, j := &requests[i], &call.jobs[i]
 		j.id, j.cursor, j.node = r.ID, r.Cursor, r.Node
-		if call.pool == nil || len(c.log.queue.allocates) >= maxQueued {
+		if !c.takePlace(j) {
 			j.answer(api.Answer{Outcome: api.Unavailable})
 			continue
 		}
@@ -28,7 +28,7 @@ func (c *Core) Allocate(now mono.Time, session api.Session, requests []api.Reque
 
 func (c *Core) queueAllocate(now mono.Time, j *job, spec *container.Spec) {
 	j.spec, j.crowded, j.proposed = nil, false, false
-	if c.screen(now, j, spec); j.link != nil || j.crowded {
+	if c.screen(now, j); j.link != nil || j.crowded {
 		j.spec = spec
 	}
 	c.log.queue.allocates, c.log.urgent = append(c.log.queue.allocates, j), true
@@ -36,13 +36,11 @@ func (c *Core) queueAllocate(now mono.Time, j *job, spec *container.Spec) {
 
 // screen decides what to propose: an intent with room set aside, a refusal, or only a look at the id's record.
 // Even a refusal goes to the ledger, which may know the id already, and must turn away a late copy.
-func (c *Core) screen(now mono.Time, j *job, spec *container.Spec) {
+func (c *Core) screen(now mono.Time, j *job) {
 	switch l := c.byNode[j.node]; {
 	case l == nil || l.pool != j.call.pool:
 		j.refusal = container.NoLink
 	case l.tenant(j.id) != nil:
-	case l.hello.Level < spec.Level():
-		j.refusal = container.GrantClosed // Until its agent is upgraded. NotAllowed would say that the spec is at fault.
 	case j.version != l.terms.Version:
 		j.refusal = container.StaleVersion
 	case !l.open(now):
@@ -102,6 +100,7 @@ func (c *Core) allocated(now mono.Time, j *job, r *ledger.Found) {
 		return
 	}
 	j.committed = true
+	j.leavePlace()
 	if r.Verdict == ledger.Done && r.State == container.Intent && j.holdsRoom() && r.Epoch == j.link.epoch() {
 		c.start(j, r.Stopping)
 	} else {
@@ -156,6 +155,12 @@ func (c *Core) refusal(p *pool, why container.Refusal, node string) api.Answer {
 		a.Grant = &g
 	}
 	return a
+}
+
+// Repeats reports whether a request names a container that its node has already, and so would start nothing.
+func (c *Core) Repeats(r *api.Request) bool {
+	l := c.byNode[r.Node]
+	return l != nil && l.tenant(r.ID) != nil
 }
 
 // Grant returns a node's grant, if this broker holds its link.

@@ -17,7 +17,7 @@ const (
 	commitWithin = 800 * time.Millisecond
 	// AnswerWithin is how long a request waits for its node.
 	AnswerWithin = link.Silence
-	// maxQueued bounds each kind of command that waits to be proposed. Past it, callers are turned away at once.
+	// maxQueued bounds the attaches that wait for the ledger, and one pool's requests. Past it, callers are turned away at once.
 	// A node's changes are bounded by its containers instead.
 	maxQueued = 32_768
 )
@@ -40,7 +40,7 @@ type job struct {
 	link *Link
 	spec *container.Spec
 
-	proposed, committed, answered bool
+	placed, proposed, committed, answered bool
 	// crowded means that its room is set aside for requests ahead of it. It is screened again once the ledger has seen those.
 	crowded bool
 }
@@ -91,6 +91,7 @@ func (j *job) finish() bool {
 		return false
 	}
 	j.answered = true
+	j.leavePlace()
 	j.call.open--
 	return true
 }

@@ -7,7 +7,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 )
@@ -73,7 +72,7 @@ func TestARebootIsNotReportedAsACloneAndGetsItsNameBack(t *testing.T) {
 	}
 }
 
-// Agents of 0.3.0 give no Part.
+// Neither agent gives a Part.
 func TestTwoAgentsThatLookAlikeDoNotTakeTurnsWithTheName(t *testing.T) {
 	for _, busy := range []bool{false, true} {
 		w, original := newWorld(t, 2), hello("n")
@@ -119,20 +118,6 @@ func TestACopyOfARunningMachinesMemoryGetsNoRunningContainerReportedLost(t *test
 			equal(t, "the copy's target", clone.grant().Target, cores(16))
 		}
 	}
-}
-
-func TestACopyOfAMachinesMemoryThatLinksJustAsTheOriginalStartsAContainer(t *testing.T) {
-	w, h := newWorld(t, 1), hello("n")
-	n := w.connect(0, h)
-	h.Attempt, h.Cluster, h.LastEpoch = 2, 7, n.epoch
-	w.allocate(n.host, n.request("a"))
-	ids(t, "what the original starts", n.starts, "a")
-	w.connect(0, h)
-	var broken error
-	if r := w.record("a"); r.State.Final() {
-		broken = fmt.Errorf("a container that runs on the original is %v", r.State)
-	}
-	knownbug.Shows(t, "memory-clone", "runs on the original", broken)
 }
 
 func TestANodeThatMayBeACopyKeepsItsLeaseWhileItWaits(t *testing.T) {

@@ -27,10 +27,7 @@ const (
 // Config says who the broker is.
 type Config struct {
 	Self     api.Broker
-	MaxLinks int // Further nodes are turned away. Zero means no bound.
-	// MaxLease bounds every lease, whatever the policy says. No backup knows how long a lease was given after it, so this is
-	// what a restore waits out. Zero means [ledger.DefaultMaxLease], but see inheritedLease.
-	MaxLease time.Duration
+	MaxLinks int  // Further nodes are turned away. Zero means no bound.
 	Pace     Pace // A driver that sets it must also call Flush at FlushAt.
 	// Warn, if set, passes a warning to the spare connections of another broker's agents.
 	Warn func(of ledger.BrokerID, w link.Warning)
@@ -61,10 +58,11 @@ type Core struct {
 	source    ledger.Policy
 	parsed    *policy.Policy // Of source alone.
 	closures  []ledger.Closure
-	inherited inheritedLease
 	policy    *policy.Policy // With the closures.
 	badPolicy error          // Why source can't be read. While set, the broker holds no links.
 	ruledAt   int64          // The second of the wall clock in which the calendar was last followed.
+	paused    int            // So many services were paused when the links were last briefed.
+	records   records
 	pools     []*pool
 
 	links   []*Link // Every link that is not closed.
@@ -75,8 +73,13 @@ type Core struct {
 	sweepAt mono.Time
 	calls   calls
 	digests digester
-	order   link.Order // Reused, so that an Order costs no allocation.
+	order   link.Order   // Reused, so that an Order costs no allocation.
+	briefs  []link.Brief // Likewise.
 	counts  Counts
+
+	behind   time.Duration // As in [Core.Behind], like busy.
+	busy     bool
+	returned uint64
 }
 
 // New returns a broker that has yet to join the ledger. Propose must send the batch to the ledger's leader, and later
@@ -96,10 +99,10 @@ func (c *Core) Step(now mono.Time, wall time.Time) {
 	c.abandonFlights(now)
 	c.expireCalls(now)
 	c.checkContact(now)
-	c.sweep(now)
+	c.sweep(now.Add(-c.behind))
 	c.forgetClones(now)
+	c.records.sweep(now)
 	c.followCalendar(now)
-	c.followLongestLease(now)
 	c.beatFeeds(now)
 	c.Flush(now)
 }

@@ -35,12 +35,13 @@ const (
 // Watcher is one reader of a pool's grants. It holds which links have changed, not their changes, so a slow reader
 // costs at most two pointers a link, and gets the newest grant when it does read.
 type Watcher struct {
-	pool    *pool
-	bit     uint32 // Zero once it is closed.
-	wake    func()
-	awake   bool
-	queues  [2][]*Link // By urgency.
-	brokers []api.Broker
+	pool     *pool
+	bit      uint32 // Zero once it is closed.
+	wake     func()
+	awake    bool
+	queues   [2][]*Link // By urgency.
+	brokers  []api.Broker
+	calendar *api.Calendar
 }
 
 // Watch starts a feed with every grant that this broker holds in a pool. Wake is called, from now on, when Next has
@@ -131,6 +132,9 @@ func (c *Core) Next(w *Watcher, limit int) (feed api.Feed, more bool, err error)
 	feed.Stamp, feed.Session, feed.Total = c.ticks.stamp, w.pool.status.Session, w.pool.rules.Total
 	if !slices.Equal(w.brokers, c.brokers) {
 		w.brokers, feed.Brokers = c.brokers, c.brokers
+	}
+	if calendar := c.calendarOf(w.pool); calendar != w.calendar {
+		w.calendar, feed.Calendar = calendar, calendar
 	}
 	feed.Grants = slices.Grow(feed.Grants, min(limit, len(w.queues[urgent])+len(w.queues[lazy])))
 	for u, queue := range w.queues {

@@ -158,7 +158,7 @@ func (c *Core) grantOf(l *Link) grant.Grant {
 	g := grant.Grant{
 		Node: l.hello.Node, Pool: l.pool.name, Arch: grant.ArchOf(l.hello.Labels), Level: l.hello.Level, Labels: l.labels, Version: l.terms.Version,
 		Target: l.terms.Target, Amount: l.amount, Allocated: l.allocated, Guests: l.guestsRoom(),
-		Lease: l.pool.rules.Lease, Outlook: l.shown,
+		Lease: l.pool.rules.Lease, Outlook: l.shown, Capacity: l.hello.Capacity,
 		Cursor: grant.Cursor{Cluster: c.cluster, Seq: l.endsAt},
 	}
 	pods := l.hello.Labels[grant.PodsLabel]

@@ -232,26 +232,25 @@ func TestEachContainerOfAMovedNodeHasItsOwnPoolsLease(t *testing.T) {
 
 const longestLease = "pools: [{name: default, lease: {hold: 5m, expiry: 10m}}]"
 
-// A node that joined after the backup is cut off, with a container and a lease that was lengthened since. The brokers
-// that start afterwards have the story's --max-lease.
+// A node that joined after the backup is cut off, with a container and a lease that was lengthened since.
 func TestALedgerWaitsOutALongLeaseThatItHasForgotten(t *testing.T) {
 	for name, story := range map[string]struct {
 		brokerStays, nodeRemembers, founded bool
-		maxLease                            time.Duration
+		limits                              ledger.Limits
 	}{
-		"nobody knows of it":                         {maxLease: ledger.MaxLease},
-		"the broker ran all along":                   {brokerStays: true},
-		"the ledger is founded again":                {founded: true, maxLease: ledger.MaxLease},
-		"a node knows, and the brokers are told not": {nodeRemembers: true, maxLease: grant.DefaultLease.Expiry},
+		"nobody knows of it":                 {limits: anyLease},
+		"the broker ran all along":           {brokerStays: true, limits: anyLease},
+		"the ledger is founded again":        {founded: true, limits: anyLease},
+		"a node knows, and the ledger can't": {nodeRemembers: true, limits: ledger.DefaultLimits},
 	} {
-		w, backup := newWorld(t, 1), ledger.New(7, ledger.DefaultLimits)
+		w, backup := newWorld(t, 1), ledger.New(7, story.limits)
 		w.setPolicy(longestLease)
 		cutOff := w.connect(0, hello("cut off"))
 		cutOff.runs("forgotten")
 		if backup.Restart(8, 0); story.founded {
-			backup = ledger.New(8, ledger.DefaultLimits)
+			backup = ledger.New(8, story.limits)
 		}
-		cutOff.silent, w.ledger, w.maxLease = true, backup, story.maxLease
+		cutOff.silent, w.ledger = true, backup
 		if !story.brokerStays {
 			w.hosts, w.session = nil, api.Session{}
 			w.start(1)
@@ -279,7 +278,7 @@ func TestALedgerWaitsOutALongLeaseThatItHasForgotten(t *testing.T) {
 func TestABrokerGivesNoLongerLeaseThanARestoreWaitsOut(t *testing.T) {
 	w := newBoundedWorld(t)
 	w.setPolicy(longestLease)
-	equal(t, "the lease", w.connect(0, hello("n")).terms.Lease, grant.Lease{Hold: 29 * time.Second, Expiry: 30 * time.Second})
+	equal(t, "the lease", w.connect(0, hello("n")).terms.Lease, grant.DefaultLease)
 }
 
 // lostEarly takes a ledger back to a moment after which the lease of a node that is now cut off may have been lengthened.

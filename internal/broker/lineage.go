@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -48,6 +49,7 @@ type lineage struct {
 	// As in the last [ledger.Ticked].
 	earlier                        []grant.ClusterID
 	sinceRollback, sinceForerunner time.Duration
+	leaseLimit, ledgerHolds        time.Duration
 }
 
 // join takes the result of a Join. If the cluster has changed, the broker is a witness of the former one.
@@ -97,19 +99,25 @@ func (l *lineage) committed(b *ledger.Batch, r *ledger.Result) {
 
 // ticked takes the answer to a tick. A cluster can't have come after the ledger's disks if it was there before their last write.
 // No earlier answer will do, as the members may have restarted since.
-func (l *lineage) ticked(sent mono.Time, asked *ledger.Tick, t *ledger.Ticked, maxLease time.Duration) {
+func (l *lineage) ticked(sent mono.Time, asked *ledger.Tick, t *ledger.Ticked) {
 	l.earlier, l.sinceRollback, l.sinceForerunner = t.Earlier, t.SinceRollback, t.SinceForerunner
+	l.leaseLimit, l.ledgerHolds = t.LeaseLimit, t.StraysFor
 	maps.DeleteFunc(l.strangers, func(id grant.ClusterID, at int64) bool { return slices.Contains(t.Earlier, id) || at < t.DoubtedFrom })
 	l.proven = slices.ContainsFunc(asked.Strangers, func(id grant.ClusterID) bool { return l.strangers[id] != 0 })
 
 	unanswered := sent <= l.foreignAt
 	l.forerunner = l.forerunner && unanswered
-	l.strays = t.Strays || unanswered || t.SinceForerunner != 0 && l.straysFor(maxLease) > 0
+	l.strays = t.Strays || unanswered || t.SinceForerunner != 0 && l.straysFor() > 0
 }
 
 // straysFor returns how much longer a lease of the forerunner's may keep a container running.
-func (l *lineage) straysFor(maxLease time.Duration) time.Duration {
-	return max(0, ledger.ForerunnerGoneAfter(maxLease)-l.sinceForerunner)
+func (l *lineage) straysFor() time.Duration {
+	return max(l.ledgerHolds, l.forerunnerGoneAfter()-l.sinceForerunner)
+}
+
+// forerunnerGoneAfter assumes the longest lease of any ledger's while this one has no bound.
+func (l *lineage) forerunnerGoneAfter() time.Duration {
+	return ledger.ForerunnerGoneAfter(cmp.Or(l.leaseLimit, ledger.MaxLease))
 }
 
 // overhear takes a witness's stamp of a cluster, and a Unix time at which a broker let it in there. It reports whether the ledger
@@ -155,8 +163,8 @@ func (l *lineage) noteForeignLease(now mono.Time, left time.Duration) {
 
 // noteForerunner takes the cluster that a witness was last in. A ledger that was founded in its place has no other way
 // to know that containers may still run, under leases from before its clock began.
-func (l *lineage) noteForerunner(now mono.Time, cluster grant.ClusterID, maxLease time.Duration) {
-	young := l.seen.At < ledger.ForerunnerGoneAfter(maxLease)
+func (l *lineage) noteForerunner(now mono.Time, cluster grant.ClusterID) {
+	young := l.seen.At < l.forerunnerGoneAfter()
 	if cluster != 0 && cluster != l.cluster && l.cluster != 0 && l.sinceForerunner == 0 && young {
 		l.forerunner, l.strays, l.foreignAt = true, true, now
 	}

@@ -82,6 +82,7 @@ type Link struct {
 	labels    grant.Labels // The hello's.
 	rule      policy.NodeRule
 	slide     policy.Slide
+	roster    roster
 	reconcile *ledger.Reconcile
 	known     []container.ID // As [ledger.Attached] has them, until the node's whole state comes.
 	// twinUntil is when a machine of which this one may be a copy is surely empty.
@@ -95,7 +96,7 @@ func (c *Core) Hello(now mono.Time, conn Conn, h link.Hello) *Link {
 	if c.lineage.overhear(h.Cluster, h.Seen, h.WelcomedAt) {
 		c.ticks.hurry()
 	}
-	c.lineage.noteForerunner(now, h.Cluster, c.maxLease())
+	c.lineage.noteForerunner(now, h.Cluster)
 	if h.Cluster != c.cluster {
 		l.hello.LastEpoch = 0
 	}
@@ -117,13 +118,13 @@ func (c *Core) refuseLink(now mono.Time, h *link.Hello) string {
 	if err := c.Ready(now); err != nil {
 		return err.Error()
 	}
-	if h.Unsupported {
-		return "the agent is older than 0.3.0, and would ignore parts of specs; upgrade it"
+	if h.Level < grant.Level040 {
+		return "the agent is of 0.3.0 or older, and would ignore parts of specs; upgrade it"
 	}
 	if p := c.policy.PoolOf(h.Labels); !c.mayJoin(h, p) {
 		return notItsPool(p.Name)
 	}
-	if c.cfg.MaxLinks > 0 && len(c.links) >= c.cfg.MaxLinks || len(c.log.queue.attaches) >= maxQueued {
+	if c.Full() {
 		return "the broker is full"
 	}
 	return ""
@@ -193,6 +194,9 @@ func (c *Core) Report(now mono.Time, l *Link, r *link.Report) {
 	}
 	l.sent, l.heardAt, l.deadline = r.Sent, now, now.Add(link.Silence)
 	l.setUsage(&r.Usage)
+	if r.Lists {
+		c.list(now, l, r.Services)
+	}
 	if r.Whole {
 		c.beginReconcile(now, l, r)
 	} else if len(r.Answers)+len(r.Ends) > 0 {
@@ -218,6 +222,9 @@ func (c *Core) beginReconcile(now mono.Time, l *Link, r *link.Report) {
 	l.phase, l.reconcile = doubted, &ledger.Reconcile{Epoch: l.epoch(), Ends: r.Ends, Pool: l.pool.name}
 	if l.lease, l.leaseFrom = r.Lease, r.Sent; r.Lease.Expiry > 0 && l.hello.Cluster != 0 && l.hello.Cluster != c.cluster {
 		c.lineage.noteForeignLease(now, r.Lease.Expiry)
+	}
+	if len(r.Held) > 0 {
+		c.returned++
 	}
 	for _, h := range r.Held {
 		l.reconcile.Held = append(l.reconcile.Held, h.ID)
@@ -322,7 +329,8 @@ func (c *Core) detach(epoch grant.Epoch) {
 	c.log.queue.detaches, c.log.urgent = append(c.log.queue.detaches, epoch), true
 }
 
-// sweep drops silent links. It runs when the first deadline is due, which in a healthy fleet is every few seconds.
+// sweep drops the links that were silent at a time by which every report has been read.
+// It runs when the first deadline is due, which in a healthy fleet is every few seconds.
 func (c *Core) sweep(now mono.Time) {
 	if now < c.sweepAt {
 		return

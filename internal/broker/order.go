@@ -37,7 +37,8 @@ func (c *Core) sendOrder(now mono.Time, l *Link) {
 	if o.Brokers = nil; !slices.Equal(l.brokers, c.addresses) {
 		l.brokers, o.Brokers = c.addresses, c.addresses
 	}
-	o.Terms.NoSqueeze, o.Terms.Sharing, o.Adrift = l.pool.rules.NoSqueeze, l.pool.rules.Sharing, c.adrift(now)
+	o.Terms.NoSqueeze, o.Terms.Sharing, o.Adrift, o.Behind = l.pool.rules.NoSqueeze, l.pool.rules.Sharing, c.adrift(now), c.overloadedBy()
+	l.roster.fill(o)
 	var by time.Time
 	if o.Terms.FitTo, by, o.Terms.Fit = l.pool.rules.Fit(l.rule, l.hello.Capacity, l.allocated); o.Terms.Fit {
 		o.Terms.FitWithin = max(0, by.Sub(c.wall))

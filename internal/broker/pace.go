@@ -16,8 +16,8 @@ type Pace struct {
 	Tick       time.Duration // How early a tick may go, to share a sync with such a batch.
 }
 
-// DefaultPace lets ends share a batch with a busy scheduler's next requests, which come every 20 ms.
-var DefaultPace = Pace{Gap: 4 * time.Millisecond, Kill: 24 * time.Millisecond, Exit: 40 * time.Millisecond, Tick: 25 * time.Millisecond}
+// DefaultPace lets exits share a batch with a busy scheduler's next requests, which come every 20 ms. Kills are rare, or come in crowds.
+var DefaultPace = Pace{Gap: 4 * time.Millisecond, Kill: 8 * time.Millisecond, Exit: 40 * time.Millisecond, Tick: 25 * time.Millisecond}
 
 // This many changes wait no longer, nor do this many kills: a surge's would wait twice, here and behind each other.
 const manyChanges, manyKills = 512, 32

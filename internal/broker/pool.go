@@ -1,12 +1,10 @@
 package broker
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
@@ -21,6 +19,8 @@ type pool struct {
 	alarm  policy.Alarm
 	totals Totals
 
+	calendar calendar // See calendarOf.
+
 	status     ledger.PoolStatus // The furthest that any result has shown.
 	heartbeat  ledger.Heartbeat  // For the next tick, unless its session's number is zero.
 	transit    transit
@@ -33,6 +33,8 @@ type pool struct {
 	renewUntil mono.Time
 	growUntil  mono.Time
 	waiting    []*Link // They would grow if they could. Each is here once.
+
+	uncommitted int // Its jobs that wait for the ledger. See shares.go.
 
 	tally    container.Tally // The highest that the present cluster has shown.
 	endsSeen container.Tally // What tally has risen by, in any cluster.
@@ -66,13 +68,9 @@ func (c *Core) pool(name string) *pool {
 func (c *Core) recallLease(p *pool) {
 	for _, r := range c.source.Retired {
 		if r.Pool == p.name {
-			p.rules.Lease = c.bounded(r.Lease)
+			p.rules.Lease = r.Lease
 		}
 	}
-}
-
-func (c *Core) bounded(lease grant.Lease) grant.Lease {
-	return policy.Shorten(lease, cmp.Or(c.cfg.MaxLease, ledger.MaxLease))
 }
 
 func (c *Core) learnPools(r *ledger.Result) {
@@ -124,6 +122,7 @@ func (c *Core) adopt(now mono.Time, source ledger.Policy, closures []ledger.Clos
 			c.reconsider(now, l)
 		}
 	}
+	c.briefAll(now)
 }
 
 func (c *Core) mayJoin(h *link.Hello, p *policy.Pool) bool {
@@ -152,16 +151,16 @@ func (c *Core) ruleOf(l *Link) policy.NodeRule {
 
 func (c *Core) rulesOf(p *pool) policy.Rules {
 	o := onset(&c.source, p.name)
-	rules := p.policy.Rules(policy.Onset{Cap: time.Unix(o.Cap, 0), Stop: time.Unix(o.Stop, 0)}, c.wall)
-	rules.Lease = c.bounded(rules.Lease)
-	return rules
+	return p.policy.Rules(policy.Onset{Cap: time.Unix(o.Cap, 0), Stop: time.Unix(o.Stop, 0)}, c.wall)
 }
 
 func (c *Core) followCalendar(now mono.Time) {
 	if c.wall.Unix() == c.ruledAt {
 		return
 	}
-	c.ruledAt = c.wall.Unix()
+	if c.ruledAt = c.wall.Unix(); c.policy.Paused(c.wall) != c.paused {
+		c.briefAll(now)
+	}
 	for _, p := range c.pools {
 		if p.policy == nil || !p.policy.Timed() {
 			continue

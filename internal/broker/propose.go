@@ -75,7 +75,7 @@ func (c *Core) propose(now mono.Time) {
 			p.busy++
 			c.launch(now, f)
 			if p.queue.size() == 0 {
-				p.retryAt = now.Add(c.cfg.Pace.Gap)
+				p.retryAt = now.Add(c.batchGap())
 			}
 		}
 		p.urgent, p.endsDue, p.kills = p.queue.size() > 0, 0, 0

@@ -12,7 +12,7 @@ import (
 const (
 	// openWithin is how long an Open waits for the ledger.
 	openWithin = 3 * time.Second
-	maxOpens   = 256
+	maxOpens   = 256 // Of one pool.
 )
 
 // The errors of a session's calls, besides ErrUnavailable.
@@ -52,7 +52,7 @@ func (c *Core) callersPool(name string) (*pool, error) {
 // Open opens a session, and calls reply once. [ledger.Snapshot.Opened] then gives what its scheduler must know.
 func (c *Core) Open(now mono.Time, o api.Open, reply func(api.Session, error)) {
 	p, err := c.callersPool(o.Pool)
-	if err == nil && (c.Ready(now) != nil || len(c.calls.opens) >= maxOpens) {
+	if err == nil && (c.Ready(now) != nil || c.opensOf(p) >= maxOpens) {
 		err = ErrUnavailable
 	}
 	if err != nil {
@@ -62,6 +62,15 @@ func (c *Core) Open(now mono.Time, o api.Open, reply func(api.Session, error)) {
 	call := &opening{o, now, p, reply}
 	c.calls.opens = append(c.calls.opens, call)
 	c.queueOpen(call)
+}
+
+func (c *Core) opensOf(p *pool) (n int) {
+	for _, o := range c.calls.opens {
+		if o.pool == p {
+			n++
+		}
+	}
+	return n
 }
 
 func (c *Core) queueOpen(o *opening) {
@@ -92,7 +101,7 @@ func (c *Core) Heartbeat(now mono.Time, h api.Heartbeat) error {
 	if c.lineage.overhear(h.Session.Cluster, h.Echo, h.OpenedAt) {
 		c.ticks.hurry()
 	}
-	c.lineage.noteForerunner(now, h.Confirm.Cluster, c.maxLease())
+	c.lineage.noteForerunner(now, h.Confirm.Cluster)
 	p, err := c.callersPool(h.Session.Pool)
 	switch t := &c.ticks; {
 	case err != nil:

@@ -35,7 +35,7 @@ func (c *Core) Stop(now mono.Time, session api.Session, cursor grant.Cursor, ids
 	for i, id := range ids {
 		j := &call.jobs[i]
 		j.id, j.cursor, j.reason = id, cursor, why
-		if call.pool == nil || len(c.log.queue.stops) >= maxQueued {
+		if !c.takePlace(j) {
 			j.answerStop(Stopped{Err: ErrUnavailable})
 		} else {
 			c.log.queue.stops, c.log.urgent = append(c.log.queue.stops, j), true

@@ -79,7 +79,9 @@ func (c *Core) watchPeers(now, sent mono.Time, r *ledger.Result) {
 			}
 			s.heard, s.heardAt, s.warnings = p.Heard, at, 0
 		}
-		c.warnIfDue(now, sent, p, s)
+		if !c.busy {
+			c.warnIfDue(now, sent, p, s)
+		}
 	}
 	c.suspects = watched
 }

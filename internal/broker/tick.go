@@ -46,6 +46,7 @@ type ticker struct {
 	newest   uint64        // Seq of the newest tick that was answered.
 	heardAt  mono.Time     // When its result came.
 	timelyAt mono.Time     // The same, of the newest that was not late.
+	took     time.Duration // The round trip of the newest.
 	patience time.Duration // What its outages before the last one call for.
 	sharedAt mono.Time     // When every other broker was last known to have lost the ledger too.
 	foundAt  mono.Time     // When a result last came to a broker that was adrift.
@@ -60,13 +61,14 @@ type ticker struct {
 
 func (t *ticker) hurry() { t.nextAt = min(t.nextAt, t.sentAt.Add(hurriedTick)) }
 
+// tick names the longest lease of any ledger's, since one that has no bound of its own yet waits out what its brokers name.
 func (c *Core) tick(now mono.Time) {
 	t := &c.ticks
 	t.sentAt, t.nextAt = now, now.Add(TickEvery)
 	ticking := len(c.log.flights) - c.log.busy
 	switch {
 	case c.id == 0 && ticking == 0 && !c.leaving:
-		c.launch(now, &flight{batch: ledger.Batch{Join: new(c.cfg.Self), MaxLease: c.maxLease()}})
+		c.launch(now, &flight{batch: ledger.Batch{Join: new(c.cfg.Self), MaxLease: ledger.MaxLease}})
 	case c.id != 0 && ticking < maxTicks:
 		tick := &ledger.Tick{
 			MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version, Last: c.leaving, Adrift: c.adrift(now),
@@ -81,7 +83,7 @@ func (c *Core) tick(now mono.Time) {
 				p.heartbeat = ledger.Heartbeat{}
 			}
 		}
-		c.launch(now, &flight{batch: ledger.Batch{Tick: tick, MaxLease: c.maxLease()}})
+		c.launch(now, &flight{batch: ledger.Batch{Tick: tick, MaxLease: ledger.MaxLease}})
 	}
 }
 
@@ -142,7 +144,7 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 		c.found(now)
 	}
 	t.newest, t.heardAt, t.stamp = f.batch.Seq, now, r.Stamp
-	if now.Sub(f.sent) < lateTick {
+	if t.took = now.Sub(f.sent); t.took < lateTick {
 		t.timelyAt = now
 	}
 	if t.wokeAt != 0 && f.sent >= t.wokeAt {
@@ -155,7 +157,7 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 	if r.Tick.Policy != nil {
 		c.adopt(now, *r.Tick.Policy, r.Tick.Closures)
 	}
-	c.lineage.ticked(f.sent, f.batch.Tick, r.Tick, c.maxLease())
+	c.lineage.ticked(f.sent, f.batch.Tick, r.Tick)
 	c.peers = r.Tick.Peers
 	c.stores.known = r.Tick.Stores
 	if c.cfg.Warn != nil {

@@ -17,3 +17,16 @@ func TestTotalsFollowTheContainersThatWaitForCPU(t *testing.T) {
 		t.Errorf("%d waited while the node was linked, and %d after", linked, totals.Waiting)
 	}
 }
+
+func TestWhatIsUnlentIsSummedNodeByNode(t *testing.T) {
+	p := new(pool)
+	node := func(target float64) {
+		l := &Link{pool: p, phase: serving, hello: link.Hello{Capacity: cores(32)}}
+		p.totals.add(l, 1)
+		l.setUsage(&link.Usage{Services: cores(10)})
+		l.relend(func() { l.terms.Target = cores(target) })
+	}
+	node(50)
+	node(2)
+	equal(t, "unlent", p.totals.Unlent, cores(20))
+}

@@ -22,6 +22,8 @@ type Totals struct {
 	Services, Requested, Batch grant.Resources
 	Waiting                    int
 	Harm                       Harm
+	// Unlent is summed node by node, so that one node's overcommit hides no other's idle cores.
+	Unlent grant.Resources
 	// ByPressure counts the nodes at each whole percentage of CPU pressure. A mean would hide the few that suffer.
 	ByPressure [101]int32
 	// ByBound counts the nodes by what holds their offers down. The last place is for those of a later version.
@@ -53,6 +55,7 @@ func (t *Totals) add(l *Link, sign int) {
 	target, amount := l.lends()
 	by(&t.Target, target)
 	by(&t.Amount, amount)
+	by(&t.Unlent, l.usage.Unlent(l.hello.Capacity, target))
 	by(&t.Allocated, l.allocated)
 	by(&t.Services, l.usage.Services)
 	by(&t.Requested, l.usage.Requested)
@@ -74,6 +77,7 @@ func (l *Link) relend(change func()) {
 		t := &l.pool.totals
 		target, amount := l.lends()
 		t.Target, t.Amount = t.Target.Add(target).Sub(oldTarget), t.Amount.Add(amount).Sub(oldAmount)
+		t.Unlent = t.Unlent.Add(l.usage.Unlent(l.hello.Capacity, target)).Sub(l.usage.Unlent(l.hello.Capacity, oldTarget))
 	}
 }
 
@@ -82,6 +86,8 @@ func (l *Link) setUsage(u *link.Usage) {
 		t.Services = t.Services.Add(u.Services).Sub(l.usage.Services)
 		t.Requested = t.Requested.Add(u.Requested).Sub(l.usage.Requested)
 		t.Batch = t.Batch.Add(u.Batch).Sub(l.usage.Batch)
+		target, _ := l.lends()
+		t.Unlent = t.Unlent.Add(u.Unlent(l.hello.Capacity, target)).Sub(l.usage.Unlent(l.hello.Capacity, target))
 		t.Waiting += int(u.Waiting) - int(l.usage.Waiting)
 		t.Harm.add(&l.usage, l.hello.Capacity.CPU, -1)
 		t.Harm.add(u, l.hello.Capacity.CPU, 1)
@@ -108,6 +114,7 @@ type PoolView struct {
 	Totals
 	InPolicy          bool
 	Rules             policy.Rules
+	Windows           []grant.Window
 	Renewing, Growing bool
 	Halted            bool // By the early warning.
 	Watchers          int
@@ -129,10 +136,9 @@ type Status struct {
 	Counts        Counts
 	SinceRollback time.Duration // As in ledger.Ticked.
 	// Strays says that it lends nothing, as containers that the ledger has forgotten may run, for at least StraysFor more.
-	Strays    bool
-	StraysFor time.Duration
-	// LeaseProblem is set while the policy has a longer lease than the broker's setting.
-	LeaseProblem string
+	Strays     bool
+	StraysFor  time.Duration
+	LeaseLimit time.Duration // As [ledger.Limits.Lease].
 }
 
 // Status costs nothing for each node.
@@ -140,14 +146,14 @@ func (c *Core) Status(now mono.Time) Status {
 	s := Status{
 		Cluster: c.cluster, ID: c.id, NotReady: c.Ready(now), LastTick: now.Sub(c.ticks.timelyAt), Stamp: c.ticks.stamp,
 		Links: len(c.links), Queued: c.log.queue.size(), Peers: c.peers, Counts: c.counts,
-		SinceRollback: c.lineage.sinceRollback, Strays: c.lineage.strays, StraysFor: c.lineage.straysFor(c.maxLease()),
-		LeaseProblem: c.leaseProblem(),
+		SinceRollback: c.lineage.sinceRollback, Strays: c.lineage.strays, StraysFor: c.lineage.straysFor(),
+		LeaseLimit: c.lineage.leaseLimit,
 	}
 	for _, p := range c.pools {
 		v := PoolView{
 			PoolStatus: p.status, Totals: p.totals, InPolicy: p.policy != nil, Rules: p.rules,
 			Renewing: now < p.renewUntil, Growing: now < p.growUntil, Halted: p.alarm.Halted(now),
-			Watchers: bits.OnesCount32(p.watching), EndsSeen: p.endsSeen,
+			Watchers: bits.OnesCount32(p.watching), EndsSeen: p.endsSeen, Windows: c.calendarOf(p).Windows,
 		}
 		if !v.InPolicy { // Its last rules say nothing of what has been lifted since.
 			v.Rules.Stop, v.Rules.Cordon = false, false
@@ -218,13 +224,14 @@ func (c *Core) Nodes() iter.Seq[NodeView] {
 
 // Preview returns what a policy would do to this broker's nodes, with their present offers, at a time of day.
 func (c *Core) Preview(p *policy.Policy, at time.Time) []policy.Impact {
-	return p.With(c.closures).Preview(at, func(yield func(policy.Node) bool) {
+	p = p.With(c.closures)
+	return p.Preview(at, func(yield func(policy.Node) bool) {
 		for _, l := range c.links {
 			n := policy.Node{
 				Name: l.hello.Node, Pool: l.pool.name, Labels: l.hello.Labels, Unproven: l.rule.Unproven,
 				Capacity: l.hello.Capacity, Offer: l.offer, Target: c.grantOf(l).Target, Allocated: l.allocated,
 			}
-			n.Pools = c.openTo(&l.hello, l.pool.name)
+			n.Pools, n.Refused = c.openTo(&l.hello, l.pool.name), l.roster.closedBy(p, at)
 			if l.phase == serving && !yield(n) {
 				return
 			}

@@ -26,14 +26,13 @@ func cores(n float64) grant.Resources {
 
 // world is a real ledger and real brokers, with the log, the agents and the scheduler played by the test.
 type world struct {
-	t        testing.TB
-	now      mono.Time
-	ledger   *ledger.Ledger
-	term     uint64
-	stamped  mono.Time
-	hosts    []*host
-	nodes    []*node
-	maxLease time.Duration // Of the brokers that start from now on.
+	t       testing.TB
+	now     mono.Time
+	ledger  *ledger.Ledger
+	term    uint64
+	stamped mono.Time
+	hosts   []*host
+	nodes   []*node
 
 	session api.Session
 	other   api.Session // Of a second pool, if it is set. It beats even while the first is dead.
@@ -56,14 +55,16 @@ type warned struct {
 	last bool
 }
 
+var anyLease = ledger.Limits{History: ledger.DefaultLimits.History, Unread: ledger.DefaultLimits.Unread, Lease: ledger.MaxLease}
+
 func newWorld(t testing.TB, brokers int) *world {
-	w := &world{t: t, now: storyStart, term: 1, ledger: ledger.New(7, ledger.DefaultLimits), maxLease: ledger.MaxLease}
+	w := &world{t: t, now: storyStart, term: 1, ledger: ledger.New(7, anyLease)}
 	return w.start(brokers)
 }
 
-// newBoundedWorld has one broker, which gives no more than the default lease, and so waits no longer after a restore.
+// newBoundedWorld has one broker. Its ledger allows no more than the default lease, and so waits no longer after a restore.
 func newBoundedWorld(t testing.TB) *world {
-	w := &world{t: t, now: storyStart, term: 1, ledger: ledger.New(7, ledger.DefaultLimits), maxLease: grant.DefaultLease.Expiry}
+	w := &world{t: t, now: storyStart, term: 1, ledger: ledger.New(7, ledger.DefaultLimits)}
 	return w.start(1)
 }
 
@@ -74,7 +75,7 @@ func (w *world) start(brokers int) *world {
 		warn := func(_ ledger.BrokerID, warning link.Warning) {
 			h.warnings = append(h.warnings, warned{w.now, warning.Last})
 		}
-		h.Core = New(Config{Self: self, Warn: warn, MaxLease: w.maxLease}, func(b *ledger.Batch) { h.outbox = append(h.outbox, b) })
+		h.Core = New(Config{Self: self, Warn: warn}, func(b *ledger.Batch) { h.outbox = append(h.outbox, b) })
 		w.hosts = append(w.hosts, h)
 	}
 	w.run(StepEvery)
@@ -221,7 +222,7 @@ func (n *node) Order(o *link.Order) {
 }
 
 func hello(name string) link.Hello {
-	return link.Hello{Node: name, Machine: "machine of " + name, Incarnation: 1, Attempt: 1, Capacity: cores(32)}
+	return link.Hello{Node: name, Machine: "machine of " + name, Incarnation: 1, Attempt: 1, Capacity: cores(32), Level: grant.CurrentLevel}
 }
 
 // dial says Hello and no more.

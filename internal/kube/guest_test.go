@@ -47,7 +47,7 @@ func newGuest(t *testing.T) *guest {
 		}
 	}
 	kubetest.Must(t, filepath.WalkDir(*kernelDir, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && regexp.MustCompile(`^(virtio|overlay|tun\b|(net_)?failover).*\.ko`).MatchString(entry.Name()) {
+		if err == nil && regexp.MustCompile(`^(virtio|overlay|(net_)?failover).*\.ko`).MatchString(entry.Name()) {
 			g.copy("/modules/"+entry.Name(), path)
 		}
 		return err

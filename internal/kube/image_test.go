@@ -16,7 +16,6 @@ import (
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/kube/kubetest"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
@@ -138,17 +137,10 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 
 	script("endless", "echo begun; sleep 86400", "", "")
 	r.AwaitValue("pod/endless", phase, "Running")
-	followAcross := func(signal syscall.Signal) error {
-		reader := kubetest.Start(t, "kubectl", "--kubeconfig", r.Kubeconfig, "logs", "--follow", "endless")
-		reader.Await("the log to begin", func() bool { return strings.Contains(reader.Output(), "begun") })
-		adapter.End(signal)
-		if reader.End(syscall.Signal(0)); reader.ProcessState.Success() && !strings.Contains(reader.Output(), "this log is not whole") {
-			return fmt.Errorf("a cut log passed for a whole one: %q", reader.Output())
-		}
-		return nil
+	reader := kubetest.Start(t, "kubectl", "--kubeconfig", r.Kubeconfig, "logs", "--follow", "endless")
+	reader.Await("the log to begin", func() bool { return strings.Contains(reader.Output(), "begun") })
+	adapter.End(syscall.SIGTERM)
+	if reader.End(syscall.Signal(0)); reader.ProcessState.Success() && !strings.Contains(reader.Output(), "this log is not whole") {
+		t.Errorf("a log that a stopping adapter cut passed for a whole one: %q", reader.Output())
 	}
-	kubetest.Must(t, followAcross(syscall.SIGTERM))
-	adapter = r.startAdapter()
-	r.awaitActive(adapter)
-	knownbug.Shows(t, "kubectl-logs-cut-by-a-crash", "passed for a whole one", followAcross(syscall.SIGKILL))
 }

@@ -93,6 +93,39 @@ func TestLentPodsShowTheirOwnResultsAndNoOthers(t *testing.T) {
 	}
 }
 
+func TestLentPodsSucceedAfterADeletionOnlyWithRunsThatHadEndedBeforeIt(t *testing.T) {
+	r, _ := newLentPool(t, 1)
+	wants := map[string]string{"first": "Succeeded", "restarted": "Failed", "late": "Failed"}
+	for name := range wants {
+		r.Apply(lentPod(name, "10Mi", "finalizers: [test/keep],", ""))
+		r.awaitRunning(name)
+	}
+	r.kubelets.takeDown(r.nodes[0])
+	for name, want := range wants {
+		pod := r.kubelets.last(name).DeepCopy()
+		pod.ResourceVersion = r.Get("pod/"+name, ".metadata.resourceVersion")
+		vouch := func() error {
+			return r.API.VouchForRuns(t.Context(), &pod.ObjectMeta, []string{"other", "first", "late"})
+		}
+		if name != "late" {
+			kubetest.Must(t, vouch())
+		}
+		kubetest.Must(t, r.API.Disrupt(t.Context(), "default", name, pod.UID, container.End{Reason: container.Drained}))
+		if vouch() == nil {
+			t.Errorf("%s was vouched for after its deletion", name)
+		}
+		kubetest.Must(t, r.API.PatchPod(t.Context(), "default", name, pod.UID, kubeapi.Patch{"status": kubeapi.Patch{
+			"phase": corev1.PodSucceeded, "observedGeneration": json.Number(r.Get("pod/"+name, ".metadata.generation")),
+			"containerStatuses": []corev1.ContainerStatus{
+				{Name: "main", ContainerID: "containerd://" + name, State: corev1.ContainerState{Terminated: new(corev1.ContainerStateTerminated)}},
+			},
+		}}, "status"))
+		if got := r.Get("pod/"+name, phase); got != want {
+			t.Errorf("%s shows %s, want %s", name, got, want)
+		}
+	}
+}
+
 // A Job with no podFailurePolicy counts a pod as failed once it is being deleted.
 func TestLentPodsWhoseWorkIsDoneAreNotDeletedForAKillOfTheirSidecars(t *testing.T) {
 	r, _ := newLentPool(t, 1)
@@ -106,11 +139,18 @@ func TestLentPodsWhoseWorkIsDoneAreNotDeletedForAKillOfTheirSidecars(t *testing.
 	kubetest.Must(t, agent.GiveNotice(t.Context(), "default", "done", string(r.kubelets.last("done").UID), container.End{Reason: container.Drained}))
 	r.operate("", "drain", node, "--within=0s")
 	r.awaitDisrupted("busy")
-	r.Kubectl("patch", "pod/done", "--subresource=status", "-p", `{"status": {"phase": "Succeeded",
-	  "initContainerStatuses": [{"name": "sidecar", "state": {"terminated": {"exitCode": 137, "message": "`+lentpod.KillMarker+`drained"}}}]}}`)
-	r.awaitDisrupted("unreported") // Its kubelet has had its turn.
-	if got := r.Get("pod/done", phase+"}{.metadata.deletionTimestamp"); got != "Succeeded" {
-		t.Errorf("a pod whose work was done shows %q", got)
+	const killedSidecar = `{"status": {"phase": "Succeeded",
+	  "initContainerStatuses": [{"name": "sidecar", "state": {"terminated": {"exitCode": 137, "message": "` + lentpod.KillMarker + `drained"}}}]}}`
+	r.Kubectl("patch", "pod/done", "--subresource=status", "-p", killedSidecar)
+	kubetest.Await(t, "the adapter to go on without the late kubelet", func() bool { // As when a sidecar's preStop hook sleeps.
+		late := r.kubelets.last("unreported")
+		return kubeapi.Has(late, kubeapi.Exited) || late.DeletionTimestamp != nil
+	})
+	r.Kubectl("patch", "pod/unreported", "--subresource=status", "-p", killedSidecar)
+	for _, name := range []string{"done", "unreported"} {
+		if got := r.Get("pod/"+name, phase+"}{.metadata.deletionTimestamp"); got != "Succeeded" {
+			t.Errorf("%s had done its work, and shows %q", name, got)
+		}
 	}
 }
 

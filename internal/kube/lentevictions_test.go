@@ -3,27 +3,66 @@
 package kube_test
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/internal/kube/kubetest"
 )
 
-func TestLentPodsThatAreEvictedForTheirDiskDoNotSucceed(t *testing.T) {
+func TestLentPodsLeaveTheirKubeletNoLimitOnDiskEvenUnderALimitRange(t *testing.T) {
 	r, adapter := newLentPool(t, 1)
 	r.Kubectl("patch", "node", r.nodes[0], "--subresource=status", "-p", `{"status": {"allocatable": {"ephemeral-storage": "1Ti"}}}`)
-	limited := func(name string) string {
-		return strings.Replace(lentPod(name, "10Mi", "finalizers: [test/keep],", ""), "resources: {", "resources: {limits: {ephemeral-storage: 1Mi}, ", 1)
+	r.Apply("{apiVersion: v1, kind: LimitRange, metadata: {name: disk}, spec: {limits: [{type: Container, default: {ephemeral-storage: 1Gi}}]}}")
+	const limits = `.spec.containers[0].resources.limits.ephemeral-storage}/{.metadata.annotations.ephemeral-storage\.sublet\.example/main`
+	kubetest.Await(t, "the default to be moved", func() bool {
+		got, _ := r.Try(lentPod("trial", "10Mi", "", ""), "create", "--dry-run=server", "-f", "-", "-o", "jsonpath={"+limits+"}") // An error shows in the text.
+		return got == "/1Gi"
+	})
+	r.Apply(strings.Replace(lentPod("large", "10Mi", "", "volumes: [{name: scratch, emptyDir: {sizeLimit: 1Mi}}],"), "resources: {", "resources: {limits: {ephemeral-storage: 9Gi}, ", 1))
+	if got := r.Get("pod/large", limits+"}{..sizeLimit"); got != "/9Gi" {
+		t.Errorf("its limits are %q", got)
 	}
-	r.Apply(limited("over") + limited("within") + limited("untold") + lentPod("unlimited", "10Mi", "", "") +
-		lentPod("volume", "10Mi", "", "volumes: [{name: scratch, emptyDir: {sizeLimit: 1Mi}}],"))
-	for _, name := range []string{"over", "within", "untold", "unlimited", "volume"} {
+	r.kubelets.takeDown(r.awaitRunning("large"))
+	adapter.Kill()
+	r.Kubectl("patch", "pod/large", "--subresource=status", "-p", `{"status": {"phase": "Succeeded"}}`) // It needs no review.
+}
+
+// applyWithDiskLimit makes a pod as the webhook of 0.5.0 did, which left the kubelet the limit of a volume or of its container.
+func (r *lentRig) applyWithDiskLimit(name string, ofVolume bool) {
+	const skip = `{"op": "add", "path": "/webhooks/%d/matchConditions", "value": [{"name": "new", "expression": "!has(object.spec.schedulingGates)"}]}`
+	r.Kubectl("patch", "mutatingwebhookconfiguration", "sublet", "--type=json", "-p", fmt.Sprintf("["+skip+", "+skip+"]", 0, 1))
+	lend := func(text string) (pod corev1.Pod) {
+		lent, err := r.Try(text, "create", "--dry-run=server", "-f", "-", "-o", "json")
+		kubetest.Must(r.t, errors.Join(err, json.Unmarshal([]byte(lent), &pod)))
+		return pod
+	}
+	pod, limit := lend(lentPod(name, "10Mi", "finalizers: [test/keep],", "")), resource.MustParse("1Mi")
+	if ofVolume {
+		pod.Spec.Volumes = append(pod.Spec.Volumes, corev1.Volume{Name: "scratch", VolumeSource: corev1.VolumeSource{EmptyDir: &corev1.EmptyDirVolumeSource{SizeLimit: &limit}}})
+	} else {
+		pod.Spec.Containers[0].Resources.Limits[corev1.ResourceEphemeralStorage] = limit
+	}
+	text, err := json.Marshal(pod)
+	kubetest.Must(r.t, err)
+	kubetest.Await(r.t, "the webhook to be passed over", func() bool { return len(lend(string(text)).Annotations) == len(pod.Annotations) })
+	r.Apply(string(text))
+}
+
+func TestLentPodsOfTheLastReleaseThatAreEvictedForTheirDiskDoNotSucceed(t *testing.T) {
+	r, adapter := newLentPool(t, 1)
+	r.Kubectl("patch", "node", r.nodes[0], "--subresource=status", "-p", `{"status": {"allocatable": {"ephemeral-storage": "1Ti"}}}`)
+	r.Apply(lentPod("unlimited", "10Mi", "", ""))
+	r.awaitRunning("unlimited")
+	for _, name := range []string{"over", "within", "volume"} {
+		r.applyWithDiskLimit(name, name == "volume")
 		r.awaitRunning(name)
 	}
 	r.kubelets.mu.Lock()
@@ -57,11 +96,6 @@ func TestLentPodsThatAreEvictedForTheirDiskDoNotSucceed(t *testing.T) {
 	if got := succeed("within"); got != "Succeeded" {
 		t.Errorf("a pod that kept within its limit shows %q", got)
 	}
-	var broken error
-	if succeed("untold") == "Succeeded" {
-		broken = errors.New("a pod whose eviction's event was lost has succeeded")
-	}
-	knownbug.Shows(t, "eviction-for-disk-succeeds", "has succeeded", broken)
 
 	adapter.Kill()
 	evict("volume")

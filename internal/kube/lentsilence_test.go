@@ -25,16 +25,20 @@ func TestLentPodsEndsAreRefusedWithNoCallWhileTheAdapterIsFrozen(t *testing.T) {
 	})
 
 	const succeeded = `"phase": "Succeeded", "observedGeneration": null`
-	ends := map[string]struct{ spec, status, reviewed string }{
-		"limited": {"volumes: [{name: scratch, emptyDir: {sizeLimit: 1Mi}}],", succeeded, "Succeeded"},
-		"warned":  {"", succeeded, "Failed"},
-		"evicted": {"", succeeded + `, "conditions": [{"type": "DisruptionTarget", "status": "True", "reason": "TerminationByKubelet"}]`, "Failed"},
-		"lost":    {"", `"phase": "Failed", "containerStatuses": [{"name": "main", "state": {"terminated": {"exitCode": 255, "reason": "Unknown"}}}]`, "Running"},
+	ends := map[string]struct{ status, reviewed string }{
+		"limited": {succeeded, "Succeeded"},
+		"warned":  {succeeded, "Failed"},
+		"evicted": {succeeded + `, "conditions": [{"type": "DisruptionTarget", "status": "True", "reason": "TerminationByKubelet"}]`, "Failed"},
+		"lost":    {`"phase": "Failed", "containerStatuses": [{"name": "main", "state": {"terminated": {"exitCode": 255, "reason": "Unknown"}}}]`, "Running"},
 	}
 	r.Apply(lentPod("plain", "10Mi", "", ""))
 	node := r.awaitRunning("plain")
-	for name, end := range ends {
-		r.Apply(lentPod(name, "10Mi", "finalizers: [test/keep],", end.spec))
+	for name := range ends {
+		if name == "limited" {
+			r.applyWithDiskLimit(name, true)
+		} else {
+			r.Apply(lentPod(name, "10Mi", "finalizers: [test/keep],", ""))
+		}
 		r.awaitRunning(name)
 	}
 	r.kubelets.mu.Lock()

@@ -104,8 +104,9 @@ func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
 	} else {
 		out.DoubtedFrom = h.DoubtedFrom
 	}
-	out.SinceForerunner = l.head.sinceForerunner()
+	out.SinceForerunner, out.LeaseLimit = l.head.sinceForerunner(), l.LeaseLimit()
 	out.Strays, out.Earlier = l.head.Now.At < l.head.StraysUntil, l.head.Earlier
+	out.StraysFor = max(0, l.head.StraysUntil-l.head.Now.At)
 	l.head.addStore(t.Store)
 	out.Stores = l.head.Stores
 	if p := l.Policy(); p.Version != t.PolicyVersion {

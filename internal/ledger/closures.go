@@ -18,15 +18,17 @@ const (
 	PoolStop
 	PoolCordon
 	NodeCordon // A drain, if it has a deadline.
+	// ServicePause ends at its DrainBy. Only brokers and nodes heed it. None is set before [Format6].
+	ServicePause
 )
 
 // ClosureKey names a Closure.
 type ClosureKey struct {
 	Kind ClosureKind
-	Name string // Of the pool or the node.
+	Name string // Of the pool, the node or the service.
 }
 
-// Closure is a stop switch, a cordon or a drain that an operator's command has set.
+// Closure is a stop switch, a cordon, a drain or a pause that an operator's command has set.
 type Closure struct {
 	ClosureKey
 	DrainBy        int64 // In Unix seconds, as is UnixTime. Zero for a plain cordon.
@@ -43,7 +45,7 @@ func searchClosures(sorted []Closure, k ClosureKey) (at int, found bool) {
 }
 
 // withClosures returns a new list, or reports that it would be the same. A closure that is already there stands, with
-// its time, unless the new one is a drain.
+// its time, unless the new one is a drain or a pause.
 func withClosures(old, set []Closure, lift []ClosureKey) (next []Closure, changed bool) {
 	edits := map[ClosureKey]*Closure{} // Nil lifts.
 	for i := range set {
@@ -91,7 +93,8 @@ func (l *Ledger) isClosed(pool, node string) bool {
 
 func countCordons(sorted []Closure) int {
 	first, _ := searchClosures(sorted, ClosureKey{Kind: NodeCordon})
-	return len(sorted) - first
+	end, _ := searchClosures(sorted, ClosureKey{Kind: ServicePause})
+	return end - first
 }
 
 // Closures returns up to limit closures from a key on, and how many there are in all. The page must not be changed.

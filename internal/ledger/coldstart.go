@@ -7,9 +7,34 @@ import (
 
 // After all members have restarted, their disks may be old, and nothing on them says so. A policy that they have forgotten
 // may have given a longer lease to a node that is now cut off. So no node is reported lost until the longest lease that
-// brokers allow is over, whether or not anybody proves a rollback.
+// the ledger allows is over, whether or not anybody proves a rollback.
 
-func (h *Head) noteColdStart() { h.ColdAt = max(1, h.Now.At) }
+func (h *Head) noteColdStart() {
+	if h.ColdAt = max(1, h.Now.At); h.Limits.Lease != 0 {
+		h.ColdUntil = max(h.ColdUntil, h.ColdAt+ForerunnerGoneAfter(h.Limits.Lease))
+	}
+}
+
+// LeaseLimit returns [Limits.Lease].
+func (l *Ledger) LeaseLimit() time.Duration { return l.head.Limits.Lease }
+
+// LeaseLimitFor returns the [Limits.Lease] that an older ledger gets if it takes up [Format6] under a policy.
+func LeaseLimitFor(inForce Policy) time.Duration { return max(DefaultMaxLease, inForce.LongestLease) }
+
+// fixLeaseLimit is the migration to [Format6]. Before it, a cold start or a restore may have forgotten any lease at all.
+func (l *Ledger) fixLeaseLimit() {
+	h := &l.head
+	if h.Format < Format6 || h.Limits.Lease != 0 {
+		return
+	}
+	h.Limits.Lease = LeaseLimitFor(l.Policy())
+	if h.ColdAt != 0 {
+		h.ColdUntil = h.ColdAt + ForerunnerGoneAfter(MaxLease)
+	}
+	if h.StraysUntil != 0 {
+		h.StraysUntil = max(h.StraysUntil, h.BeganAt+ForerunnerGoneAfter(MaxLease))
+	}
+}
 
 // noteMaxLease takes the [Batch.MaxLease] of a broker's join or tick.
 func (l *Ledger) noteMaxLease(b *Broker, lease time.Duration) {
@@ -18,11 +43,11 @@ func (l *Ledger) noteMaxLease(b *Broker, lease time.Duration) {
 	}
 }
 
-// coldLeasesGone returns when nothing can be running any more under a lease from before the last cold start. It goes by the
-// brokers of the moment, so lowering their setting shortens a wait that has begun.
+// coldLeasesGone returns when nothing can be running any more under a lease from before the last cold start. The formats before
+// [Format6] go by the brokers of the moment.
 func (h *Head) coldLeasesGone() time.Duration {
-	if h.ColdAt == 0 {
-		return 0
+	if h.ColdAt == 0 || h.Limits.Lease != 0 {
+		return h.ColdUntil
 	}
 	longest := DefaultMaxLease
 	if len(h.Brokers) == 0 {

@@ -45,7 +45,7 @@ type Batch struct {
 	// Format 2. Seen is the newest stamp that the broker has had from Cluster, and Overheard one that an agent or a
 	// scheduler has shown it. A Join has them too.
 	Seen, Overheard api.Stamp
-	// Format 3. MaxLease is the longest lease that the broker may have given. A Join and a Tick have it.
+	// Formats 3 to 5 wait out MaxLease, the longest lease that the broker may have given. A Join and a Tick have it.
 	MaxLease time.Duration
 
 	Changes    []Change

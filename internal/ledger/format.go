@@ -9,9 +9,10 @@ const (
 	Format3 = 3
 	Format4 = 4 // Release 0.4.0.
 	Format5 = 5 // Release 0.5.0.
+	Format6 = 6 // Release 0.6.0.
 
 	// Format is the newest.
-	Format = Format5
+	Format = Format6
 )
 
 // takeUp raises the state's format to that of an entry.

@@ -26,9 +26,9 @@ const (
 	EchoLife = 10 * time.Second
 	// KillTime is what a node is given, after its lease has expired, to be rid of the processes.
 	KillTime = 2 * time.Second
-	// MaxLease is the longest expiry that a policy may give a lease.
+	// MaxLease is the highest [Limits.Lease], and so bounds a lease of any ledger's.
 	MaxLease = 10 * time.Minute
-	// DefaultMaxLease is the longest that brokers accept in a policy unless they are told otherwise, and the least that they can be told.
+	// DefaultMaxLease is the default [Limits.Lease], and the lowest.
 	DefaultMaxLease = 30 * time.Second
 )
 
@@ -38,14 +38,17 @@ const (
 	MaxRevoked     = 50_000 // Serials.
 )
 
-// Limits bounds the final records. They are part of the replicated state.
+// Limits bounds the final records, and the leases. They are part of the replicated state.
 type Limits struct {
 	History int // Confirmed ends, shared equally between the pools.
 	Unread  int // Unconfirmed ends of one pool. At this bound the pool's new ids are turned away.
+	// Lease is the longest expiry that a policy may give. It never changes, so every disk and backup knows how long a lease that it has
+	// forgotten may last. It is zero before [Format6].
+	Lease time.Duration
 }
 
 // DefaultLimits keeps history to about 40 MiB.
-var DefaultLimits = Limits{History: 250_000, Unread: 1_000_000}
+var DefaultLimits = Limits{History: 250_000, Unread: 1_000_000, Lease: DefaultMaxLease}
 
 // Ledger is the replicated state. Its queries may run together, but not with Apply, Snapshot or Restart.
 type Ledger struct {
@@ -88,6 +91,8 @@ type Head struct {
 	DoubtedAbove uint64        // The SessionFloor of the cold start with which that doubt began.
 	RolledBackAt time.Duration // When a rollback was last noticed, or zero.
 	ColdAt       time.Duration // Format 4. When all members last started together, or it was restored or rolled back; or zero.
+	// Format 6. ColdUntil is when nothing can be running any more under a lease from before then.
+	ColdUntil time.Duration
 	// Format 5. Leaps has that of the cold start with which the doubt began, and the latest within it. Never changed in place.
 	Leaps []Leap
 	// StraysUntil is when no container that a restore or a rollback made the ledger forget can be running any more.
@@ -139,6 +144,7 @@ func (l *Ledger) Apply(e *Entry) []Result {
 	if e.Seed != 0 && e.Term != l.head.Term {
 		l.beginTerm(e)
 	}
+	l.fixLeaseLimit()
 	l.head.Wall = e.Wall
 	l.advance(e.Term, e.Elapsed)
 	if e.Seed != 0 {

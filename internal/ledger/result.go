@@ -26,7 +26,6 @@ const (
 	Absent                 // The id has no record, and the command only looked.
 	Unchanged              // The closures were already as asked, so no version was made.
 	Stranger               // The node has no proof that it may join the pool, and was not in it.
-	Deferred               // The leader left the command out of its entry, so it is to be sent again.
 )
 
 // Result answers one Batch. Its slices run parallel to the batch's, and are empty unless Verdict is Done.
@@ -118,6 +117,8 @@ type Ticked struct {
 	DoubtedFrom   int64             // As in [Head] while the doubt lasts, and otherwise zero.
 	// SinceForerunner is how long ago it was restored, rolled back, or founded in another's place; or zero.
 	SinceForerunner time.Duration
+	StraysFor       time.Duration // How much longer Strays will hold, at least. A leader of 0.5.0 does not say.
+	LeaseLimit      time.Duration // As [Limits.Lease].
 }
 
 // Mail tells a broker of something that another broker committed.

@@ -94,10 +94,11 @@ func TestASecondColdStartClearsNoSessionOfDoubt(t *testing.T) {
 func TestAWaitForAForgottenLeaseIsTheSameAfterASnapshot(t *testing.T) {
 	for seed := range uint64(10) {
 		a := newAuthor(seed)
+		a.l.head.Limits.Lease = 2 * time.Minute
 		for i := 0; i < 1000 || len(a.l.byName) == 0; i++ {
 			a.l.Apply(new(a.entry()))
 		}
-		join := Batch{Join: &api.Broker{Name: "b"}, MaxLease: 2 * time.Minute}
+		join := Batch{Join: &api.Broker{Name: "b"}}
 		joined := a.l.Apply(&Entry{Term: a.term, Batches: []Batch{{Cluster: 7, Seen: api.Stamp{At: time.Hour}}, join}})[1]
 		replica, err := read(a.l.Snapshot()).load()
 		equal(t, "the load", err, nil)
@@ -106,7 +107,7 @@ func TestAWaitForAForgottenLeaseIsTheSameAfterASnapshot(t *testing.T) {
 			if second == 120 {
 				equal(t, "the nodes that are not lost yet", len(a.l.byName), waiting)
 			}
-			tick := Batch{Cluster: joined.Cluster, Broker: joined.Joined, Seq: second + 1, Tick: &Tick{}, MaxLease: join.MaxLease}
+			tick := Batch{Cluster: joined.Cluster, Broker: joined.Joined, Seq: second + 1, Tick: &Tick{}}
 			e := Entry{Term: a.term, Elapsed: time.Second, Batches: []Batch{tick}}
 			a.l.Apply(&e)
 			replica.Apply(&e)
@@ -128,42 +129,93 @@ func (r *rig) lostAfter(node string, maxLease, limit time.Duration) (waited time
 }
 
 // nearlyLost returns a ledger in which the wait for the node "n" is almost over.
-func nearlyLost() *rig {
-	r := newRig(DefaultLimits)
+func nearlyLost(bound time.Duration) *rig {
+	limits := DefaultLimits
+	limits.Lease = bound
+	r := newRig(limits)
 	r.do(Batch{Detaches: []grant.Epoch{r.attach("n")}})
 	r.lostAfter("n", 0, 35*time.Second)
 	return r
 }
 
+// older takes a ledger back to a format that had no bound.
+func (r *rig) older(format uint32) *rig {
+	r.head.Format, r.head.Limits.Lease = format, 0
+	return r
+}
+
 func TestNoNodeIsLostUntilTheLongestLeaseAfterAColdStart(t *testing.T) {
 	for name, story := range map[string]struct {
-		cold           bool
-		maxLease, want time.Duration
+		cold        bool
+		bound, want time.Duration
 	}{
 		"an election":            {false, 5 * time.Minute, time.Second},
 		"a cold start":           {true, 30 * time.Second, 36 * time.Second},
 		"one with longer leases": {true, 5 * time.Minute, 312 * time.Second},
 	} {
-		r := nearlyLost()
-		r.lead(2, 111, story.cold, 0)
-		equal(t, "the wait after "+name, r.lostAfter("n", story.maxLease, time.Hour), story.want)
+		for _, brokersSay := range []time.Duration{DefaultMaxLease, MaxLease} {
+			r := nearlyLost(story.bound)
+			r.lead(2, 111, story.cold, 0)
+			equal(t, "the wait after "+name, r.lostAfter("n", brokersSay, time.Hour), story.want)
+		}
 	}
 }
 
-func TestLoweringTheLongestLeaseShortensAWaitThatHasBegun(t *testing.T) {
-	r := nearlyLost()
-	r.lead(2, 111, true, 0)
-	equal(t, "the wait so far", r.lostAfter("n", MaxLease, time.Minute), time.Minute)
-	equal(t, "the rest of it", r.lostAfter("n", 30*time.Second, time.Hour), time.Second)
+func TestNoPolicyHasALongerLeaseThanTheLedgerWouldWaitOut(t *testing.T) {
+	r := nearlyLost(time.Minute)
+	set := func(lease time.Duration) Verdict {
+		return r.apply(0, Batch{SetPolicy: &SetPolicy{Policy: Policy{Version: 1, LongestLease: lease}}}).SetPolicy
+	}
+	equal(t, "over the bound", set(time.Minute+1), Conflict)
+	equal(t, "at the bound", set(time.Minute), Done)
+}
+
+func TestAnOlderLedgersBoundIsTheLeaseInForceAtItsUpgrade(t *testing.T) {
+	for inForce, want := range map[time.Duration]time.Duration{15 * time.Second: DefaultMaxLease, 5 * time.Minute: 5 * time.Minute} {
+		r := nearlyLost(MaxLease)
+		r.apply(0, Batch{SetPolicy: &SetPolicy{Policy: Policy{Version: 1, LongestLease: inForce}}})
+		r.older(Format5).Apply(&Entry{Format: Format5, Term: 1})
+		equal(t, "the bound before", r.LeaseLimit(), 0)
+		r.Apply(&Entry{Format: Format6, Term: 1})
+		r.apply(0, Batch{SetPolicy: &SetPolicy{Policy: Policy{Version: 2, LongestLease: time.Second}}})
+		equal(t, "the bound", r.LeaseLimit(), want)
+		equal(t, "the wait of a node, as there was no cold start", r.lostAfter("n", MaxLease, time.Hour), time.Second)
+	}
+}
+
+func TestDisksFromBeforeTheBoundWaitOutAnyLease(t *testing.T) {
+	for _, first := range []uint32{Format5, Format6} {
+		r := nearlyLost(MaxLease).older(Format5)
+		r.Apply(&Entry{Format: first, Term: 2, Seed: 111, Cold: true})
+		r.lead(3, 222, true, 0) // The bound is fixed by now, and must not shorten the wait.
+		equal(t, "the wait", r.lostAfter("n", DefaultMaxLease, time.Hour), 618*time.Second)
+	}
+}
+
+func TestWorkIsHeldForAnyLeaseAfterARestoreOrARollbackToBeforeTheBound(t *testing.T) {
+	for name, goBack := range map[string]func(*rig){
+		"a restore": func(r *rig) { r.Restart(8, 0) },
+		"a rollback that is proved after the upgrade": func(r *rig) {
+			r.Apply(&Entry{Format: Format5, Term: 2, Seed: 111, Cold: true})
+			r.lead(2, 111, false, 10*time.Second)
+			r.show(Batch{Seen: api.Stamp{At: time.Hour}})
+		},
+	} {
+		r := nearlyLost(MaxLease).older(Format5)
+		began := r.Now().At
+		goBack(r)
+		r.Apply(&Entry{Term: 3})
+		equal(t, "the hold after "+name, (r.head.StraysUntil - began).Round(time.Second), 617*time.Second)
+	}
 }
 
 func TestAnOlderFormatKeepsItsOwnRuleUntilTheNewestIsTakenUp(t *testing.T) {
-	r := nearlyLost()
-	r.head.Format, r.head.Brokers[0].MaxLease = Format2, 0
+	r := nearlyLost(MaxLease).older(Format2)
+	r.head.Brokers[0].MaxLease = 0
 	r.Apply(&Entry{Format: Format3, Term: 2, Seed: 111, Cold: true, Batches: []Batch{r.sign(Batch{Tick: &Tick{}, MaxLease: time.Minute})}})
 	equal(t, "what a member of 0.3.0 would lack", r.head.ColdAt+r.head.Brokers[0].MaxLease, 0)
 	equal(t, "the format", r.Format(), Format2)
-	equal(t, "the wait once it is upgraded", r.lostAfter("n", time.Minute, time.Hour), 67*time.Second)
+	equal(t, "the wait once it is upgraded", r.lostAfter("n", time.Minute, time.Hour), 618*time.Second)
 	r.Apply(&Entry{Format: Format3, Term: 2, Seed: 111})
 	equal(t, "the format after an entry that was overtaken", r.Format(), Format)
 }

@@ -15,6 +15,9 @@ func (l *Ledger) setPolicy(change *SetPolicy) Verdict {
 	if p.Version != old.Version+1 {
 		return Raced
 	}
+	if h.Limits.Lease != 0 && p.LongestLease > h.Limits.Lease {
+		return Conflict
+	}
 	closures, changed := withClosures(l.closures, change.Close, change.Lift)
 	switch {
 	case !changed && len(change.Close)+len(change.Lift) > 0 && p.Source == old.Source:

@@ -232,6 +232,7 @@ func (l *Ledger) Restart(cluster grant.ClusterID, maxLease time.Duration) {
 	if h.Format >= Format4 {
 		h.noteColdStart()
 	}
+	h.StraysUntil = max(h.StraysUntil, h.ColdUntil)
 	if maxLease > 0 {
 		h.OldLeasesEnd = max(h.OldLeasesEnd, h.Now.At+RenewWindow+maxLease)
 	}

@@ -22,7 +22,8 @@ const (
 	ReportEvery = 1500 * time.Millisecond
 	// LeastHold is the shortest hold of a lease. A shorter one would lapse in an ordinary election, which stops renewals for a few seconds.
 	LeastHold = 10 * time.Second
-	// Silence is how long either side waits for a message on a working link before it gives the link up.
+	// Silence is how long either side waits for a message on a working link. The link then takes no new work.
+	// The broker gives it up, and the agent does once it has another.
 	Silence = 5 * time.Second
 	// Handshake is how long either side waits for each step of a new link: the dial, the Welcome, the first Report.
 	// It is longer than Silence so that a slow network does not make agents redial for ever.
@@ -55,8 +56,6 @@ type Hello struct {
 	// Pools are those that its certificate names, or nil for any. They are not sent: a broker reads them in the certificate.
 	Pools []string
 	Level grant.Level
-	// Unsupported is set for an agent from before [grant.Level030], which would ignore parts of specs.
-	Unsupported bool
 	// RevokedVersion names the list of revoked certificates that the agent has. Empty asks for no [Revoked].
 	RevokedVersion string
 }
@@ -82,12 +81,15 @@ type Spare struct {
 	Of uint64 // The Broker of the Welcome of the link that it stands in for. Zero asks for no Warning.
 
 	RevokedVersion string // As in Hello.
+	// Knock, on a spare that is kept, says that the agent's link is silent. It asks for a Warning that Invites.
+	Knock bool
 }
 
 // Warning, on a spare connection, says that the ledger does not hear from the agent's broker. At the first, the agent
 // asks its broker for an Order. At the last it moves to the spare, unless it has had an Order that is not Adrift.
 type Warning struct {
 	First, Last bool
+	Invites     bool // It answers a knock: this broker would take the link now.
 }
 
 // Move asks an agent to relink to another broker, which has room. It passes between the shells; no core sees it.
@@ -125,6 +127,10 @@ type Report struct {
 	Lease   grant.Lease // With Whole: what is left, from Sent, of the lease of earlier links. No renewal ends sooner.
 	Answers []Answer    // One for each Start, and never later than that container's Ended.
 	Ends    []Ended     // Each is sent once on each link, until an Order's Settled names it.
+
+	// Lists says that Services has all of the node's services.
+	Lists    bool
+	Services []Service
 }
 
 // Held is a container whose processes are not yet gone.
@@ -159,7 +165,19 @@ type Usage struct {
 	// Probed means that some service has a latency probe, and OverTarget that one's p99 is over its target. They are for people.
 	Probed, OverTarget bool `json:",omitempty"`
 	// Unmeasured means that it has services, and none has a probe or readings of CPU pressure.
-	Unmeasured bool `json:",omitempty"`
+	Unmeasured bool     `json:",omitempty"`
+	Ushers     Ushering `json:",omitempty"`
+}
+
+// Ushering is whose threads a node's ushers move. It is for people, and has the numbers of host.Ushering.
+type Ushering uint8
+
+// String returns the name of the agent's setting for that.
+func (u Ushering) String() string { return [...]string{"off", "batch", "all"}[min(u, 2)] }
+
+// Unlent returns what a node with that capacity and target neither uses nor lends.
+func (u *Usage) Unlent(capacity, target grant.Resources) grant.Resources {
+	return capacity.Beyond(u.Services.Add(u.Batch.Max(target)))
 }
 
 // Bound names what holds a node's offer down.
@@ -177,10 +195,11 @@ const (
 	BoundSwitchedOff              // The node's local off switch.
 	BoundCantStart                // The node can start no container.
 	BoundReclaimCost              // What batch's memory would cost to free.
+	BoundService                  // A service allows no batch beside it.
 )
 
 var boundNames = [...]string{
-	"idle", "history", "forecast", "latency", "new_service", "blind", "unenforced", "switched_off", "cant_start", "loan",
+	"idle", "history", "forecast", "latency", "new_service", "blind", "unenforced", "switched_off", "cant_start", "loan", "service",
 }
 
 func (b Bound) String() string {
@@ -198,11 +217,16 @@ type Order struct {
 	Settled []container.ID // Ends that the ledger has, so the node may forget them.
 	Stamp   api.Stamp      // The newest that the broker has had.
 	Adrift  bool           // The broker has not heard from the ledger lately.
+	Behind  time.Duration  // How long reports wait for the broker, if it is overloaded. The next Order may be as late.
 	Brokers []string       // As in Welcome, whenever the list has changed.
 	// Due adds to what earlier Orders gave. In an Order that renews the lease, it replaces that.
 	Due []Due
 	// Pending, beside a Target with no memory, says that the ledger may still hold a start that the node has not admitted.
 	Pending bool
+	// Briefed says that Briefs replaces all that the node was told of its services. The agent applies it before any Start.
+	Briefed    bool
+	Briefs     []Brief
+	PoolLearns bool // With Briefed: the worst surge of a service that gives none is learned.
 }
 
 // Due is a deadline for one container, where the node's own lease and Fit don't speak for it.

@@ -36,6 +36,8 @@ type loaded struct {
 	roots    *x509.CertPool
 	issuers  []*x509.Certificate // The roots.
 	identity Identity
+	tickets  *tls.Config // Holds the key of a server's session tickets.
+	sessions tls.ClientSessionCache
 }
 
 // Load reads an identity's folder. New connections follow later changes to its files; if those don't make a valid
@@ -80,6 +82,7 @@ func (b Bundle) parse() (*loaded, error) {
 	if l.identity, err = IdentityOf(pair.Leaf); err != nil {
 		return nil, err
 	}
+	l.prepareToResume()
 	return l, nil
 }
 
@@ -215,8 +218,8 @@ func (c *Credentials) ClientTLSFor(server Role) *tls.Config {
 	return config
 }
 
-// baseConfig keeps handshakes cheap, since thousands of agents redial at once when a broker dies. They go to another
-// broker, so a session ticket would cost every handshake and speed up none.
+// baseConfig keeps handshakes cheap, since thousands of agents redial at once when a broker dies.
+// Only their links use session tickets.
 func baseConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
@@ -226,11 +229,15 @@ func baseConfig() *tls.Config {
 }
 
 func (c *Credentials) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage, roles []Role) error {
+	return c.verifyBy(c.current(), chain, usage, roles)
+}
+
+func (c *Credentials) verifyBy(by *loaded, chain []*x509.Certificate, usage x509.ExtKeyUsage, roles []Role) error {
 	if len(chain) == 0 {
 		return errNoCertificate
 	}
 	options := x509.VerifyOptions{
-		Roots: c.current().roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
+		Roots: by.roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
 		CurrentTime: c.wall(),
 	}
 	for _, cert := range chain[1:] {
@@ -239,14 +246,18 @@ func (c *Credentials) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage, 
 	if _, err := chain[0].Verify(options); err != nil {
 		return fmt.Errorf("the peer's certificate: %w", err)
 	}
-	peer, err := IdentityOf(chain[0])
+	return c.checkHolder(chain[0], roles)
+}
+
+func (c *Credentials) checkHolder(cert *x509.Certificate, roles []Role) error {
+	peer, err := IdentityOf(cert)
 	if err != nil {
 		return err
 	}
 	if len(roles) > 0 && !slices.Contains(roles, peer.Role) {
 		return fmt.Errorf("the peer is %v, but its role must be one of %v", peer, roles)
 	}
-	if c.Revokes(chain[0]) {
+	if c.Revokes(cert) {
 		return fmt.Errorf("the certificate of %v is revoked", peer)
 	}
 	return nil

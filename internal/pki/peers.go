@@ -131,6 +131,13 @@ func (c *Credentials) Dial(ctx context.Context, dial DialFunc, address, protocol
 
 // DialRole is Dial for a server of another role.
 func (c *Credentials) DialRole(ctx context.Context, dial DialFunc, server Role, address, protocol string) (*tls.Conn, error) {
+	config := c.ClientTLSFor(server)
+	config.NextProtos = []string{protocol}
+	return c.DialWith(ctx, dial, address, config)
+}
+
+// DialWith is Dial with one of c's client configs.
+func (c *Credentials) DialWith(ctx context.Context, dial DialFunc, address string, config *tls.Config) (*tls.Conn, error) {
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
@@ -138,8 +145,7 @@ func (c *Credentials) DialRole(ctx context.Context, dial DialFunc, server Role, 
 	if err != nil {
 		return nil, err
 	}
-	config, watched := c.ClientTLSFor(server), &watchedConn{Conn: raw}
-	config.NextProtos = []string{protocol}
+	watched := &watchedConn{Conn: raw}
 	conn := tls.Client(watched, config)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		watched.stop, err = c.Watch(conn.ConnectionState().PeerCertificates, func() { _ = raw.Close() })

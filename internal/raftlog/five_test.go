@@ -141,7 +141,7 @@ func TestStatusSaysWhatTheLossOfAZoneWouldCost(t *testing.T) {
 	t.Parallel()
 	c := membertest.New(t, "a", "b", "c", "d", "e")
 	c.Zones = map[string]string{"a": "x", "b": "x", "c": "y", "d": "y", "e": "z"}
-	_, err := member.Found(c.Dir("a"), "a", c.Peers())
+	_, err := member.Found(c.Dir("a"), "a", c.Peers(), 0)
 	must(t, err)
 	c.Start(c.Names...)
 	viewer := c.Client(pki.Viewer)

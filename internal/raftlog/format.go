@@ -1,6 +1,23 @@
 package raftlog
 
-import "slices"
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"sublet.example/sublet/grant"
+)
+
+// passUnlessOld is the gate's pass, which also waits while a member is of a release that this one does not work with.
+func (l *Log) passUnlessOld(own Standing) (grant.ClusterID, uint64, error) {
+	answers := l.gate.heard()
+	for _, name := range slices.Sorted(maps.Keys(answers)) {
+		if a := answers[name]; a.Phase != vouchedFor && a.Reads < l.options.LeastReads {
+			return 0, 0, fmt.Errorf("%s is of a release that this one does not work with: upgrade every member one release at a time", name)
+		}
+	}
+	return l.gate.pass(own)
+}
 
 // AllRead reports whether every member answers, and says that its Machine reads a format.
 func (l *Log) AllRead(format uint32) bool {
@@ -15,23 +32,31 @@ func (l *Log) Cold() bool {
 	return l.gate.cold(l.applier.applied.Load(), func() []Seat { return l.Standing().Seats })
 }
 
-// OlderVoter is VoterBelow for the newest format that this member reads.
-func (l *Log) OlderVoter() string { return l.VoterBelow(l.options.Reads) }
-
-// VoterBelow returns another voter that may not read a format, or "". One that has not answered this process
+// OlderVoter returns another voter that may not read this member's newest format, or "". One that has not answered this process
 // counts as older, unless all are known to have been upgraded.
-func (l *Log) VoterBelow(format uint32) string {
+func (l *Log) OlderVoter() string {
 	own := l.Standing()
 	for _, p := range own.Voters() {
 		reads := own.AllRead
 		if a := l.links.lastAnswer(p.Name); a.Name != "" {
 			reads = a.Reads
 		}
-		if p.Name != own.Name && reads < format {
+		if p.Name != own.Name && reads < l.options.Reads {
 			return p.Name
 		}
 	}
 	return ""
+}
+
+// VoterWithoutKey returns another voter that has not named this member's [Options.KeyID], or "". It also says whether that one has
+// answered this process at all.
+func (l *Log) VoterWithoutKey() (name string, answered bool) {
+	for _, p := range l.Standing().Voters() {
+		if a := l.links.lastAnswer(p.Name); p.Name != l.options.Name && a.KeyID != l.options.KeyID {
+			return p.Name, a.Name != ""
+		}
+	}
+	return "", false
 }
 
 // awaitUpgrade reads the answers that keepPacts collects. That must not wait for a disk.

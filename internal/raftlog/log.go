@@ -63,6 +63,8 @@ type Options struct {
 	BeforeSync func()
 	Logger     *slog.Logger  // Nil means slog.Default.
 	Reads      uint32        // The newest format of entries that the Machine reads. See format.go.
+	LeastReads uint32        // It does not start beside a member whose Reads is lower.
+	KeyID      string        // Optional: names a key that the Machine has. See [Log.VoterWithoutKey].
 	Gather     time.Duration // How long a proposal waits for others to share its sync.
 	// MaxAppend lowers the entries in one append, where they are large. A member holds a few times as many in memory.
 	MaxAppend int
@@ -117,12 +119,13 @@ type Log struct {
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	hasSeated atomic.Bool  // This process has given another member a seat.
-	rested    atomic.Int64 // A time.Duration: the rests of the snapshot under way.
-	waiting   atomic.Pointer[string]
-	yielded   atomic.Pointer[yield]
-	engine    atomic.Pointer[engine] // Nil until the gate is passed.
-	changing  *semaphore.Weighted    // Held through a change of members.
+	hasSeated  atomic.Bool  // This process has given another member a seat.
+	rested     atomic.Int64 // A time.Duration: the rests of the snapshot under way.
+	waiting    atomic.Pointer[string]
+	yielded    atomic.Pointer[yield]
+	overloaded atomic.Bool
+	engine     atomic.Pointer[engine] // Nil until the gate is passed.
+	changing   *semaphore.Weighted    // Held through a change of members.
 }
 
 // engine is the library, running.
@@ -230,7 +233,7 @@ func (l *Log) passGate() error {
 		if err != nil {
 			return err
 		}
-		cluster, term, err := l.gate.pass(own)
+		cluster, term, err := l.passUnlessOld(own)
 		if err == nil {
 			l.pacts.takeUp(l.gate.heard())
 			if err := l.disk.claim(l.options.Name, cluster, term); err != nil {
@@ -324,7 +327,7 @@ func (l *Log) Standing() Standing {
 	pacts := l.pacts.standing() // First, so that the position beside a pledge is from after it.
 	s := l.disk.standing()
 	s.Name, s.Reads, s.Pacts, s.SetAside = l.options.Name, l.options.Reads, pacts, l.setAside.Load()
-	s.Zone, s.Process = l.options.Zone, l.process
+	s.Zone, s.Process, s.KeyID = l.options.Zone, l.process, l.options.KeyID
 	e := l.engine.Load()
 	if e == nil {
 		s.Phase, s.Waiting = Starting, *l.waiting.Load()

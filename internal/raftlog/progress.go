@@ -72,6 +72,8 @@ func (s Standing) outdoes(other Standing) advantage {
 		return noAdvantage
 	case s.Readiness < other.Readiness:
 		return readier
+	case s.Overloaded && otherTakes < stuckAfter:
+		return noAdvantage
 	case otherTakes >= LateCommit && takes < otherTakes/2, otherTakes >= slowCommit && max(takes, s.SyncAsLeader) < otherTakes/3:
 		return quicker
 	case s.brokenLinks() < other.brokenLinks() && takes < max(slowCommit, 2*otherTakes):
@@ -92,10 +94,14 @@ type yield struct {
 	commitTime time.Duration
 }
 
+// SetOverloaded says whether the member's process is short of CPU. Its idle disk and links then say nothing of how it would
+// lead, and a handover between two such members can take longer than a lease.
+func (l *Log) SetOverloaded(is bool) { l.overloaded.Store(is) }
+
 // describeProgress adds what the member has seen of its own commits to what its links and disks let it expect.
 func (l *Log) describeProgress(e *engine, s *Standing) {
 	l.links.describe(s)
-	s.Readiness = l.options.Readiness()
+	s.Readiness, s.Overloaded = l.options.Readiness(), l.overloaded.Load()
 	if stuck := max(time.Duration(e.uncommittedFor.Load()), l.applier.busyFor()); stuck >= stuckAfter {
 		s.CommitTime = max(s.CommitTime, stuck)
 	}

@@ -124,7 +124,7 @@ func TestAStartingMemberHearsFromAllTheOthers(t *testing.T) {
 
 func TestThereIsNoClusterOfSeven(t *testing.T) {
 	c := membertest.New(t, "a", "b", "c", "d", "e", "f", "g")
-	if _, err := member.Found(c.Dir("a"), "a", c.Peers()); err == nil || c.TryStart("a") == nil {
+	if _, err := member.Found(c.Dir("a"), "a", c.Peers(), 0); err == nil || c.TryStart("a") == nil {
 		t.Error("seven members were accepted")
 	}
 }
@@ -259,7 +259,7 @@ func TestMembersOfTwoClustersNeverMix(t *testing.T) {
 	w.Write(100)
 	c.Kill("a")
 	c.Wipe("a")
-	_, err := member.Found(c.Dir("a"), "a", c.Peers())
+	_, err := member.Found(c.Dir("a"), "a", c.Peers(), 0)
 	must(t, err)
 	c.Start("a")
 	c.Await("a to say why it waits", func() bool { return strings.Contains(c.Member("a").Standing().Waiting, "belongs to cluster") })

@@ -115,6 +115,7 @@ type Standing struct {
 	Seats    []Seat   // The newest configuration in its log, which may not be committed.
 	Removed  []string // Names whose removal it has seen committed.
 	Reads    uint32   // As in Options.
+	KeyID    string   `json:",omitzero"` // The same.
 	AllRead  uint32   `json:",omitzero"` // The newest format that every member has been heard to read.
 	SetAside bool     // Its folder holds a damaged copy.
 	Moved    []Peer   `json:",omitzero"` // See [Moves].
@@ -133,6 +134,7 @@ type Standing struct {
 	// quorum. While commits stand still it is for how long.
 	CommitTime time.Duration `json:",omitzero"`
 	Readiness  Readiness     `json:",omitzero"`
+	Overloaded bool          `json:",omitzero"` // See [Log.SetOverloaded].
 	// Unreached has the members that have not answered it for some seconds, and LosesLarge those that answer only small messages.
 	Unreached, LosesLarge []string `json:",omitzero"`
 }

@@ -73,11 +73,13 @@
 - [A kept node was never given up](a-kept-node-was-never-given-up.md)
 - [A kill for memory named no service](a-kill-named-no-service.md)
 - [A kill of a sidecar failed a Job whose success already showed](a-kill-of-a-sidecar-failed-a-finished-job.md)
+- [A kill took the place of the result of a pod that had finished](a-kill-took-the-place-of-a-pods-result.md)
 - [A kill during a member's first start left a folder that was called damaged](a-killed-first-start-read-as-damage.md)
 - [A task succeeded although a leftover was killed in mid-work](a-killed-leftover-cut-a-success.md)
 - [A killed pod's output went into an event](a-killed-pods-output-was-in-an-event.md)
 - [A kubelet that died in a container's start failed the pod's Job](a-kubelets-death-failed-a-job.md)
 - [A pod that its kubelet evicted completed its Job](a-kubelets-eviction-completed-a-job.md)
+- [A lapsing lease emptied a busy node at once](a-lapsing-lease-emptied-a-busy-node-at-once.md)
 - [A group with nine pods for one node never started](a-large-group-of-pods-never-started.md)
 - [An agent that is often late starves batch, and blamed the services](a-late-agent-starves-batch.md)
 - [A late note of a commit left all members waiting for a person](a-late-note-of-a-commit-stopped-the-cluster.md)
@@ -101,6 +103,7 @@
 - [A moved node's containers obeyed the wrong pool](a-moved-nodes-containers-obeyed-the-wrong-pool.md)
 - [A script's named tuple broke an executor's call](a-named-tuple-broke-an-executors-call.md)
 - [A new CA under the old subject left the old one's connections open](a-namesake-ca-kept-old-connections.md)
+- [A new set of CPUs passed for a resize](a-new-cpuset-passed-for-a-resize.md)
 - [Adding a submitter to a team gave its older tasks a second copy of that team's quota](a-new-member-doubled-a-quota.md)
 - [A new node killed containers that waited a second for room](a-new-node-killed-newcomers.md)
 - [A node with little free memory never got its reserve back](a-node-never-got-its-reserve-back.md)
@@ -202,6 +205,7 @@
 - [After a restore, a task had two containers](a-task-had-two-containers-after-a-restore.md)
 - [A task that could never start let small tasks starve the large ones of a team with a quota](a-task-that-fits-nowhere-let-large-ones-starve.md)
 - [A task that was taken back to 0.3.0 waits](a-task-that-was-taken-back-waits.md)
+- [A task was killed for its pages just as it ended](a-task-was-killed-as-it-ended.md)
 - [A task was killed for a pause after its exit](a-task-was-killed-for-a-pause-after-its-exit.md)
 - [A victim's teardown passed for a surge](a-teardown-passed-for-a-surge.md)
 - [An upgrade by `helm template` gave the new webhook another CA](a-templated-upgrade-broke-a-webhook.md)
@@ -356,7 +360,7 @@
 - [Looks at leftover processes starved a service](looks-at-leftovers-starved-a-service.md)
 - [A task's lookups made a service wait for its memory](lookups-delayed-a-service.md)
 - [An output that the store had lost or cut was read again and again](lost-output-read-as-an-outage.md)
-- [Lucky readings let a hostile planner overlend (open)](lucky-readings-overlend.md)
+- [Lucky readings let a hostile planner overlend](lucky-readings-overlend.md)
 - [A mirror made a registry's outage final](mirror-made-an-outage-final.md)
 - [Measuring scratch space and removing old logs took a service's CPU](more-chores-took-a-services-cpu.md)
 - [More of a pod's fields were misread](more-pod-fields-were-misread.md)
@@ -384,6 +388,7 @@
 - [One call with no answer cost a task its checkpoint](one-lost-call-cost-a-checkpoint.md)
 - [One node's refusals failed tasks that others could run](one-nodes-refusals-failed-tasks.md)
 - [One pool restored and deleted another's checkpoint](one-pool-deleted-anothers-checkpoint.md)
+- [One pool's client got all of another pool's work killed](one-pool-silenced-another.md)
 - [One valid request broke a node's link](one-request-broke-a-link.md)
 - [One small container kept a node closed for minutes](one-small-container-kept-a-node-closed.md)
 - [One task shut a node, which said that it offered all that was idle](one-task-shut-the-node.md)
@@ -442,6 +447,7 @@
 - [Secrets rested unencrypted](secrets-rested-unencrypted.md)
 - [Under systemd, some services were not found, or not kept apart from batch](service-not-found-or-not-kept-apart.md)
 - [Services' statuses waited a minute for a frozen adapter](services-statuses-waited-for-a-frozen-adapter.md)
+- [The agent and doctor saw other services, and other CPUs, than there were](services-that-the-agent-did-not-see.md)
 - [Tasks that were set aside kept a node empty](set-aside-tasks-kept-a-node-empty.md)
 - [Batch makes another program's cache active (open)](shared-cache-turns-active.md)
 - [With `shared` folders, every team's bare commands were one user](shared-folder-one-user.md)
@@ -519,4 +525,4 @@
 - [The console's work gained was too high](work-gained-too-high.md)
 - [Work that a frozen agent had admitted was launched after the hold](work-was-launched-after-its-hold.md)
 - [On XFS, a task within its scratch space failed as over_disk](xfs-task-failed-over-disk.md)
-- [Files that take turns on an XFS pass for a full disk (open)](xfs-turnover-kills-batch.md)
+- [Files that take turns on an XFS pass for a full disk](xfs-turnover-kills-batch.md)

@@ -1,6 +1,6 @@
 # A group that is cancelled just after an upgrade runs again at a restore
 
-**Found by** the independent test of [the fix that keeps a stop's reason](a-restored-queue-guessed-at-stops.md). A part is still open, as `restore-loses-an-old-cancel`.
+**Found by** the independent test of [the fix that keeps a stop's reason](a-restored-queue-guessed-at-stops.md). A part stayed open as `restore-loses-an-old-cancel`, until [0.6.0 took every stop with no reason for a cancel](../designs/old-data-that-cant-be-checked.md).
 
 **How it showed.** Every program was upgraded from 0.4.0, and the queue backed up. A group was cancelled 2 s later, and a restore ran it again. After 7 s the cancel held.
 
@@ -25,4 +25,4 @@ a restart is for a member with no container, and a second comes only after anoth
 **What can't be fixed.** A member is lost, and a minute later its peers are stopped. A restart and a `job cancel` at that moment leave the same records under 0.4.0, and the backup has neither. So any rule is wrong for one of them.
 A cancel of some members, or of a step, is also still read as a restart. The leader learns within about a second that the last part has been upgraded, and a cancel in that second counts as one from before.
 
-**Tests.** `TestAStopWaitsForItsReasonToBeKeptOnlyWhileTheUpgradeIsNear`, and those of `oldcancel_test.go` in `internal/batch/queue`. Of those, `TestARestoredQueueKeepsTheOldCancelOfAGroupThatLackedAMember` is expected to fail.
+**Tests.** `TestAStopWaitsForItsReasonToBeKeptOnlyWhileTheUpgradeIsNear`, and those of `oldcancel_test.go` in `internal/batch/queue`.

@@ -88,3 +88,5 @@ None of the others is in the product. In the open case of a full disk, the comma
 **Cost.** A few system calls ten times a second while there are containers, and one more small process. A full disk ends all of a node's containers, also those that wrote nothing, and so does a pause of the whole machine for 20 s.
 
 **Tests.** `stamp_test.go` in `internal/node/daemon`, which has the open cases too, `stamp_test.go` in `scratch` and `TestASealTakesEveryPartOfItsProof`.
+
+**Later,** [batch got a file system of its own](../designs/the-scratch-disk.md), which ended the case of the full disk.

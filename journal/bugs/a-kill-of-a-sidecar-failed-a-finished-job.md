@@ -11,4 +11,7 @@
 **Test.** `TestLentPodsWhoseWorkIsDoneAreNotDeletedForAKillOfTheirSidecars`.
 
 **What the independent test of the fix found.** A sidecar's `preStop` sleep runs inside the kubelet, and outlasts its container. No status comes meanwhile, so the adapter deleted the finished pod after 40 s, and its Job ran again.
-The adapter could add the pod's grace period to its wait. That was not built, and no test shows it.
+
+**The timer is gone.** To add the pod's grace to the wait would have been one more guess. A pod that shows its work as done is now treated as one that has exited: it gets the condition `Exited`, so that later ends can be confirmed, and waits for its kubelet.
+Only the kubelet's own word that it has no result deletes it. The same holds when the ledger has lost its admission. If its node is dead, it now waits until Kubernetes evicts it, by default after 5 minutes.
+`TestOnlyItsKubeletsWordEndsAPodThatHasExited` and `TestAPodsResultIsItsOwn` show it.

@@ -14,3 +14,11 @@ next rise by 17 s or more. After 6 s of it, it evicts them. The test has 24 s to
 **Open,** as `late-agent-kills-batch`. Such a container does get under a third of its request, so sparing it would only leave it starving. Letting batch run on after a gap gives up the calm second that keeps two disturbances apart. Neither was built.
 
 **Test.** `TestAnAgentThatIsOftenLateKillsNothingOnAnIdleNode`.
+
+## One late step closed a node for a minute
+
+The stop after a gap closes the offer, and the planner counted that as a reversal. On a node that had lately had a few surges, it then waited to reopen: 59 s after a gap of 0.4 s, on a fake clock.
+
+A lone gap says nothing of the load. So the offer may now fall at no price for 5 s after one, and the node reopens within that time. A second gap within 3 minutes counts as before, which keeps such reversals to 20 an hour.
+
+**Test.** `TestOneLateStepIsNotTakenForALoadThatHovers`.

@@ -6,8 +6,8 @@
 
 **Cause.** The steps change only the store. The queue still names the task's last saver, which needs a newer node.
 
-**Fix.** None: it is the known issue `task-taken-back-waits`. Naming no saver while no newer node is known was tried, and failed `TestATaskNamesItsLastSaverAndStaysOffOlderNodesAfterIt`: after a restart, the scheduler can't tell that from newer nodes that are away.
+**Fix.** It was the known issue `task-taken-back-waits`, until 0.6.0 refused nodes of 0.3.0. Naming no saver while no newer node is known was tried, and failed `TestATaskNamesItsLastSaverAndStaysOffOlderNodesAfterIt`: after a restart, the scheduler can't tell that from newer nodes that are away.
 
 **Cost.** None.
 
-**Tests.** `TestATaskThatWasTakenBackRunsOnANodeThatWentBack`.
+**Tests.** None is left, since no such node can join.

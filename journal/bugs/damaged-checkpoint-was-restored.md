@@ -22,6 +22,5 @@ A lead of the review is fixed too: a save took any error of `Stat` for "an earli
 
 ## A changed byte in an older save
 
-This is the known issue `old-checkpoint-has-no-checksum`. A tar file has sums of its headers only. So a save whose `first` has become `fifst` is, byte for byte, the save of a task that wrote `fifst`, and a folder that is a store
+This was the known issue `old-checkpoint-has-no-checksum`, until [0.6.0 held such saves](../designs/old-data-that-cant-be-checked.md). A tar file has sums of its headers only. So a save whose `first` has become `fifst` is, byte for byte, the save of a task that wrote `fifst`, and a folder that is a store
 keeps nothing else to compare it with. A reader that refuses the one refuses the other, and so every task that was under way at an upgrade. The task's next save has a checksum.
-`TestAChangedByteInAnUnsealedCheckpointIsNoticed` is expected to fail.

@@ -11,3 +11,7 @@
 **Left** (`lent-pod-fills-the-disk`). Nothing stops a pod that takes more than `disk-reserve` at once, as with `fallocate`. The keeper watches only the state's disk.
 
 **Test.** `TestANodeWithLentPodsClosesWhenAnyDiskThatTheyWriteToIsShort`. No guest was run with a second disk.
+
+**A linked folder was still unwatched.** The kernel takes an absolute link beneath `/proc/1/root` from the reader's own root, which is another for an agent in a pod. So a `/var/lib/kubelet` that linked to a data disk was skipped, and a linked
+`/var/log/pods` lost killed pods' last output. The agent now follows the links itself, and closes the node if it can't. A folder that is not there is still skipped: while the kubelet restarts, the agent knows only the default.
+The test had relied on the fault, with a link to `/proc` for a full disk, and was rewritten. `TestAPodsResultIsItsOwn` has linked logs.

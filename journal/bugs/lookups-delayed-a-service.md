@@ -27,4 +27,10 @@ names, here three times as fast as one thread made them, and it kept up with thr
 **Cgroup v2 before Linux 5.19** has no `memory.reclaim`, and at first dropped nothing. It now lowers `memory.high` by 16 MiB for the length of one call, which reclaims the same and can't kill. An agent that dies just then
 leaves the container slowed when it grows, until the next agent adopts it and lifts that limit. No such kernel was at hand: the test shows a real group of Linux 6.1 through a folder that lacks the file.
 
-**Tests.** `TestNamesAreDroppedOnAnOlderCgroupV2`, `TestTheLimitOfADropThatWasCutShortIsLifted`, `TestNamesThatARunningContainerLookedUpAreDropped`, `TestBatchKeepsManyNamesOnlyWhereNoServiceCanClaimTheirRoom`.
+**The verdict came too early.** That test once failed in CI, with 74 MiB fallen only to 70. The kernel frees a dropped name after a grace period of RCU: in a guest, a drop returned at 51 MiB,
+and 0.1 s later the group held 40. A drop that had seen less than 4 MiB go called its names stuck, so the node could leave them alone until more came. It now waits for them to go until its time is up.
+With RCU's thread starved for 3 s in a guest, the test failed three times in three before, and passed three times after.
+A signal was the first guess, since the kernel ends a write to `memory.high` at one and reports success. But it looks only between passes, and one pass dropped all the names.
+A signal just before the first pass would still end a drop, so that now gives up at the third fruitless write in a row.
+
+**Tests.** `TestNamesThatAreFreedAfterTheDropAreNotStuck`, `TestAReclaimThatASignalCutShortIsTriedAgain`, `TestNamesAreDroppedOnAnOlderCgroupV2`, `TestTheLimitOfADropThatWasCutShortIsLifted`, `TestNamesThatARunningContainerLookedUpAreDropped`, `TestBatchKeepsManyNamesOnlyWhereNoServiceCanClaimTheirRoom`.

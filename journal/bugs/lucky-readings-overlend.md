@@ -1,4 +1,4 @@
-# Lucky readings let a hostile planner overlend (open)
+# Lucky readings let a hostile planner overlend
 
 **Found by** `sublet search --surges --hostile`. A start took the CPU requests 1% and 5% past 2.5 times the idle cores.
 
@@ -23,4 +23,14 @@ Both seeds then passed, and [harvest was as before](keeper-kills-for-one-step-of
 so the hold took 0.8 s. The keeper knew of neither, and its kills for the next service joined that wait. So this seems a further case of [kills after a hold](kills-after-the-keepers-hold.md), which other luck could show without the try too.
 The agent would have to hand the start of its slowdown to the keeper. That was not built.
 
-**Test.** Expected to fail: `TestARunOfLuckyReadingsDoesNotLetAHostilePlannerOverlend`.
+**Rebuilt,** once [that late restore was fixed](kills-after-the-agents-hold.md). The try's code had not been kept. The bound is now also the larger of two means, each less five of its deviations: that of the last seconds, and that of the last second.
+The second is what lets a node refill a second after a surge. The noise is taken over all of the machine's cores, and is doubled in a new agent, fading over 5 s.
+
+| Steps in which it was sure of too many cores, with requests of 10 ms on 2 to 256 cores | Of one agent | Of agents that live for 20 s |
+| --- | --- | --- |
+| Before, in 2 million | 39 | 3,677 |
+| Now, in 50 million | 1 | 1 |
+
+That is once in about two months of a node's readings. It breaks the promise only if a start then fills an offer that is at its bound, which Sublet's own planner seldom makes.
+
+**Tests.** `TestLuckyReadingsDoNotPassForIdleCores`, and both seeds in `TestARunOfLuckyReadingsDoesNotLetAHostilePlannerOverlend`.

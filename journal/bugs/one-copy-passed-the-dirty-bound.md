@@ -29,3 +29,5 @@ The independent test of this fix found it incomplete. A task that had first read
 and the writer traded that for dirty pages faster than the limit fell through it. No fix was tried, and no test shows it.
 
 **Tests.** `TestAWriterThatNoQuotaStopsIsHeldByItsMemoryLimitAndFinishes`, `TestWhoeverTakesOverLiftsABrakeAndDoesNotBlameItsKillOnTheTask`.
+
+**Later,** [the kernel came to hold the scratch disk to the bound](../designs/the-scratch-disk.md), and the limit now falls through clean cache without a rest.

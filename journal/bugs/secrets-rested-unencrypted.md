@@ -26,6 +26,6 @@ A task whose secret can't be opened waits and says why, since a failure would us
 The wrong guess was that a key on most replicas is as safe as the queue. The first and third can be mended, but the second comes with any key that is made unasked and kept out of backups.
 Another try needs a key that the operator is known to hold, and a replica must have it before it votes.
 
-**Still open**, as `secrets-rest-unencrypted`. No release has stored a sealed value.
+**Fixed** in 0.6.0, with [a key that the operator gives](../designs/secrets-key.md).
 
-**Test.** `TestASecretCannotBeReadFromTheSchedulersFolder`, which is expected to fail.
+**Test.** `TestASecretCannotBeReadFromTheSchedulersFolder`.

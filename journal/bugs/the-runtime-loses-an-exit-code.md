@@ -1,6 +1,6 @@
 # A container that succeeded while containerd was down was restarted
 
-**Found by** [the audit of lent pods](../designs/auditing-lent-pods.md). The restart is fixed, and so is the lost result in the usual case. The rest is open, as `runtime-loses-an-exit-code`.
+**Found by** [the audit of lent pods](../designs/auditing-lent-pods.md). The restart is fixed, and so is the lost result in the usual case. [What is left](#closing-the-rest) is an assumption.
 
 **Cause.** As containerd 2.4.3 starts, `shouldCleanupShim` reaps each shim that has no process, with the code that it holds. `loadContainer` then gives 255, and the kubelet restarts the container under `OnFailure`. An ordinary pod has the same fault.
 
@@ -40,6 +40,32 @@ The independent test of lent pods found these, each with containerd stopped and 
 | A pod with `shareProcessNamespace` succeeds, and runs again | From the code, and not traced: the shim kills all of the cgroup at the exit of a container that has no PID namespace of its own, and so the placeholder | Open, and not tried. A new placeholder would have to join before systemd removes the empty scope |
 | A pod under `OnFailure` fails, and is deleted | The code is kept, but containerd tells its plugins nothing of an exit that it finds as it starts. The gate then can't rule out a success | Open, and not tried. The gate would have to ask the runtime for the code, from within the runtime's own call |
 
+## Closing the rest
+
+| Case | Now |
+| --- | --- |
+| An init container, or a failure as a sidecar exits | Every container gets a placeholder, and not only those that must not run again |
+| `shareProcessNamespace` | The shim kills the cgroup once, at the exit. The plugin then puts a second placeholder there, and makes the cgroup again if systemd has removed it. That needs no scope, since runc itself kills what such a container leaves |
+| `OnFailure`, and a failure meanwhile | The gate only puts the restart off. The kubelet shows that refusal beside the last run's end, which the agent reads: a code of the run's own lets it restart, and anything else ends the pod. The refusal names the runtime's life, so an old status decides nothing |
+| The cgroupfs driver | The node takes no new lent pods. It keeps those that it has, so an upgrade kills nothing |
+
+**The first try ran a success again.** containerd tells its plugins that a container has stopped when it undoes a refused creation. The gate took that for an exit that the new life had seen, and allowed the kubelet's next try.
+The immediate kill had hidden this. `TestEndsThatAreNotAPodsOwn` caught it, and now only a container that the gate has let start counts. The same goes for the failure that the status shows, which may be that of a restart that met the latch.
+
+| Not chosen | Why |
+| --- | --- |
+| Freeze the pods while the runtime is away, so that none exits | It would have covered every case, and deleted the placeholders. But the freezer [cuts system calls short](../designs/cheap-memory.md#holding-a-container-at-a-line), which would trade a second run for a wrong result |
+| Hold the first process at its exit, with `ptrace` | A frozen plugin would then hold up a kill |
+| Refuse `shareProcessNamespace` | The second placeholder is 20 lines |
+| With cgroupfs, remove the placeholder between containerd's look and runc's removal | Nothing marks that moment but the opening of the log, which any log shipper does too |
+| Exit with an error under cgroupfs | An upgrade would kill the node's pods |
+
+**Left.** containerd dies in the moment of the exit, or the plugin is down with it. With shared PIDs, containerd may also start between the two placeholders. The pod ends as `NodeFault`, which says that its result is unknown.
+Only runc 1.1.5 was run.
+
+A later test in the emulated guest found two more. A kill during the outage takes the placeholder, so a Job whose pod had exited with 0 ran again after a drain. [That is fixed](a-kill-took-the-place-of-a-pods-result.md).
+And the gate does not guard init containers, so one under `OnFailure` ran twice when the plugin died during the outage.
+
 ## Tests
 
-`TestAContainerThatMayHaveSucceededUnseenIsNotRestarted`, `TestAPlaceholderNeverRunsAndGoesWhenItIsNotWanted`, `TestOutputThatTheRuntimeWillNeverReadEndsTheNewestLog`, and `TestEndsThatAreNotAPodsOwn`, which also shows what is left.
+`TestAContainerIsRestartedOnlyIfItCannotHaveSucceededUnseen`, `TestAPlaceholderNeverRunsAndGoesWhenItIsNotWanted`, `TestOutputThatTheRuntimeWillNeverReadEndsTheNewestLog`, `TestAPodsResultIsItsOwn`, and `TestEndsThatAreNotAPodsOwn`, which also shows what is left.

@@ -1,6 +1,6 @@
 # Two surges close an empty node for ten minutes
 
-**Open,** as `two-surges-close-a-node`.
+**Fixed** since: [peaks that far apart now need a third](../designs/restarts-are-not-surges.md). It was known as `two-surges-close-a-node`.
 
 **Found by** [the audit of lent pods](../designs/auditing-lent-pods.md), with the seed 4103. Eight minutes after a surge of memory, an empty node held back 2.9 GiB and offered 16 MiB, bound by `history`. No pod ran, and the audit gave up.
 
@@ -18,4 +18,4 @@ But two peaks are thin evidence of that, and pods of a few seconds would have be
 
 **Not tried.** To lend between peaks only to work that will end before the next. An offer has no way to say that today.
 
-**Test.** `TestAnEmptyNodeLendsMemoryWithinEightMinutesOfASecondSurge` is expected to fail.
+**Test.** `TestAnEmptyNodeLendsMemoryWithinEightMinutesOfASecondSurge`.

@@ -1,4 +1,4 @@
-# Files that take turns on an XFS pass for a full disk (open)
+# Files that take turns on an XFS pass for a full disk
 
 **Found by** a test of [the fix for a disk that is briefly full](a-full-or-put-back-disk-gave-success.md). It is `xfs-turnover-kills-batch`, and `TestFilesThatTakeTurnsOnAnXFSBetweenTwoHeartbeatsAreNoFault` shows it.
 
@@ -13,3 +13,5 @@
 
 Only counts of the log, of buffers and of steps in the trees of free space differed, and none of those bounds the room. More looks would not do either, since the full disk came and went within a millisecond.
 So any rule on these counts that spares the first case passes the second, where a task may succeed with cut files. The needless kill stays.
+
+**Later,** [batch got a file system of its own](../designs/the-scratch-disk.md), and these counts are no longer read.

@@ -1,5 +1,7 @@
 # A network of batch's own
 
+The gateway has since been replaced by [veth and NAT](veth-and-nat.md).
+
 Batch shared its node's network. It reached the services' loopback ports, abstract sockets and link-local addresses, and took a
 restarting service's port. A namespace fixes that. The question was the way out.
 

@@ -1,5 +1,7 @@
 # The wait after a cold start, and the longest lease
 
+Since 0.6.0 the longest lease is [fixed for a ledger's life](a-fixed-bound-on-leases.md), and the brokers have no flag.
+
 **The problem.** A ledger whose disks were all put back is bit for bit one that had a power cut. It waited out a forgotten lease only once a witness had proved the rollback, so with no witness
 in reach it [reported running work lost](../bugs/a-rollback-reported-running-work-lost.md). Waiting after every cold start was passed over because `--max-lease` was 10 minutes by default, which also held all
 work for 10 minutes after a restore. Leases are 30 s by default, so the bound now is too, and the wait needs no proof.

@@ -1,5 +1,7 @@
 # A request that was held up must not undo a later one
 
+[Tickets](tickets.md) replaced the pings and the dating by handshake in 0.6.0.
+
 **The problem.** `sublet resume --all` timed out on its way to one broker. The operator repeated it elsewhere, and later ran `stop --all`. Then the first request arrived, and
 batch started. It needs no odd network: TCP goes on resending what a closed socket holds. A test of three zones showed it 4 times in 4.
 

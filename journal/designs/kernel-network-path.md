@@ -1,5 +1,7 @@
 # A kernel path for TCP
 
+The gateway has since been replaced by [veth and NAT](veth-and-nat.md).
+
 The gateway's own stack moved a tenth to a fifth of what the node does. The goal was 0.9, under the same rules of reach, on a node that must not become a router, and whose firewall may drop all that is forwarded.
 
 ## Options

@@ -14,8 +14,9 @@ commands that it has applied. A scheduler's is its process, its term, and a coun
 
 **Cost.** One more round trip for each such call, and at a broker one more read of the ledger. `resume` needs a ticket, so the command of 0.4.0 can't resume an upgraded cluster.
 
-**Left**, as `no-ticket`. A request with no header that arrives late is byte for byte a new one, so the only cure is to refuse them all. That would break every program of 0.4.0 that cancels a job
-or sets a secret. It is done only where a late request would lift the stop switch.
+**No header.** A request with none that arrives late is byte for byte a new one, so the only cure is to refuse them all. 0.5.0 did so only for `resume`, to keep programs of 0.4.0 working,
+and judged the rest by their connections. Since 0.6.0 a missing header counts as `new`, and the pings are gone. A script needs two calls. The exception is a stop: it must work from `curl` in an emergency,
+and a late one can only stop batch, which `sublet status` shows. A caller who sends `new` with a stop keeps the whole guarantee.
 
 ## Every call that changes something
 

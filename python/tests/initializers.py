@@ -1,5 +1,6 @@
 """A script whose calls lean on what an initializer has set up. It prints the same on either kind of pool."""
 
+import os
 import sqlite3
 import sys
 import threading
@@ -13,6 +14,8 @@ import sublet
 shelf = ["a"]
 database: list[sqlite3.Connection] = []
 weight = 0
+note = bytearray(b"a")
+in_module = "a"
 loader: list[tuple[threading.Event, threading.Thread]] = []
 
 
@@ -26,6 +29,19 @@ def by_default(to: str, current: list[str] = ["a"]) -> str:  # noqa: B006 - It i
     if current[0] != to:
         shelf[0] = current[0] = to
     return shelf[0]
+
+
+def by_buffer(to: str) -> str:
+    if note.decode() != to:
+        shelf[0], note[:] = to, to.encode()
+    return shelf[0]
+
+
+def by_module(to: str) -> str:
+    global in_module
+    if in_module != to:
+        os.environ["SHELF"] = in_module = to
+    return os.environ.get("SHELF", "a")
 
 
 def mover(current: str) -> Callable[[str], str]:
@@ -45,18 +61,13 @@ def by_closure(to: str) -> str:
     return enclosed(to)
 
 
-class Mover(dict[str, str]):
+class Mover:
     current = "a"
 
     @classmethod
     def by_class(cls, to: str) -> str:
         if cls.current != to:
             shelf[0] = cls.current = to
-        return shelf[0]
-
-    def by_object(self, to: str) -> str:
-        if self.current != to:
-            shelf[0] = self.current = to
         return shelf[0]
 
 
@@ -108,7 +119,7 @@ def weigher() -> Callable[[int], int]:
 if __name__ == "__main__":
     kind = partial(sublet.Executor, cpu=0.1, memory="128Mi") if sys.argv[1] == "sublet" else ProcessPoolExecutor
     with kind(5, initializer=shelf.sort) as pool:
-        for move in (by_attribute, by_default, by_closure, Mover.by_class, Mover().by_object):
+        for move in (by_attribute, by_default, by_closure, Mover.by_class, by_buffer, by_module):
             print(move.__qualname__, list(pool.map(move, "ba", chunksize=2)))
     with kind(1, initializer=connect) as pool:
         print("a result leaves the connection behind", list(pool.map(Square.look_up, range(3), chunksize=3)))

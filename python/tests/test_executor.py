@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 import unittest
+from collections.abc import Callable
 from concurrent import futures
 from os import environ
 from pathlib import Path
@@ -247,43 +248,35 @@ with sublet.Executor(cpu=0.1, memory="128Mi", initializer=sold.clear) as pool:
             square = pool.submit(Square, 4).result()
             self.assertEqual((type(square), square.side, Shape.kinds), (Square, 4, []))
 
-    def test_a_rare_call_that_ends_its_task_does_not_part_the_others(self) -> None:
+    def test_a_call_gets_the_globals_as_they_were_when_it_was_submitted(self) -> None:
         program = """
 import sublet
-shared, skipped = [], []
-def work(i):
-    if i == 0: skipped.append(i)
-    return len(shared)
-with sublet.Executor(1, cpu=0.1, memory="128Mi", initializer=shared.clear, name="rare") as pool:
-    print(len(list(pool.map(work, range(200)))))
+def scaled(n): return rate * n
+with sublet.Executor(1, cpu=0.1, memory="128Mi") as pool:
+    rate = 0
+    pool.submit(scaled, 0).result()
+    calls = [pool.submit(scaled, n) for n in range(50) if not globals().update(rate=n % 3)]
+    print([call.result() for call in calls] == [n % 3 * n for n in range(50)])
 """
-        self.assertEqual(subprocess.check_output([sys.executable, "-c", program], timeout=300), b"200\n")
+        self.assertEqual(subprocess.check_output([sys.executable, "-c", program], timeout=300), b"True\n")
+
+    def test_two_closures_share_no_variable_though_they_are_alike(self) -> None:
+        def counter() -> Callable[[], int]:
+            counted: list[None] = []
+            return lambda: counted.append(None) or len(counted)  # type: ignore[func-returns-value]
+
+        with executor(max_workers=1) as pool:
+            self.assertEqual(list(pool.map(lambda count: count(), [counter() for _ in range(3)], chunksize=3)), [1, 1, 1])
+            self.assertEqual(list(pool.map(lambda read: read(), (lambda: i for i in range(3)), chunksize=3)), [0, 1, 2])  # noqa: B023
+
+    def test_functions_that_take_turns_or_are_made_in_a_loop_share_few_tasks(self) -> None:
+        offset = 7
+
+        def double(n: int) -> int:
+            return 2 * n
+
+        with executor(name="turns") as pool:
+            calls = [(pool.submit(double, i), pool.submit(lambda n: n + offset, i)) for i in range(1000)]
+            self.assertEqual([(a.result(), b.result()) for a, b in calls], [(2 * i, i + 7) for i in range(1000)])
         with sublet.Client() as client:
-            self.assertLess(sum(job.tasks for job in client.jobs(name="rare")), 25)
-
-    def test_a_call_that_fills_a_global_is_not_killed_for_the_look_at_it(self) -> None:
-        program = """
-import sublet
-shared, index = [], []
-def work():
-    index.extend([n] for n in range(700_000))
-    return len(index) + len(shared)
-with sublet.Executor(cpu=0.1, memory="128Mi", initializer=shared.clear) as pool:
-    print(pool.submit(work).result())
-"""
-        self.assertEqual(subprocess.check_output([sys.executable, "-c", program], timeout=120), b"700000\n")
-
-    def test_what_a_call_adds_to_a_class_is_gone_for_the_next(self) -> None:
-        class Defaults:
-            discount = 0
-
-        class Settings(Defaults):
-            pass
-
-        def price(member: bool) -> int:
-            if member:
-                Settings.discount = 10
-            return 100 - Settings.discount
-
-        with sublet.Executor(cpu=0.1, memory="128Mi") as pool:
-            self.assertEqual(list(pool.map(price, [True, False] * 2, chunksize=4)), [90, 100] * 2)
+            self.assertLess(sum(job.tasks for job in client.jobs(name="turns")), 200)

@@ -7,6 +7,7 @@ import socket
 import subprocess
 import time
 import unittest
+from pathlib import Path
 from typing import ClassVar, TypeVar
 from unittest import mock
 
@@ -26,7 +27,9 @@ class Outages(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
         flags = {"certs": rig.CERTS["s0"], "brokers": NO_BROKER, "data": f"{rig.PLAN['data']}/lone", "listen": LONE}
-        cls.scheduler = rig.run("lone", flags)
+        key = Path(rig.PLAN["data"], "secrets.key")
+        key.write_text("5e" * 32)
+        cls.scheduler = rig.run("lone", flags | {"secrets-key": str(key)})
         cls.addClassCleanup(cls.scheduler.wait)
         cls.addClassCleanup(cls.scheduler.kill)
 

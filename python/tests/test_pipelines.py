@@ -31,6 +31,9 @@ class Pipelines(Case):
         while job.estimate is None:
             job = self.ads.job(job)
         self.assertEqual((job.running, job.estimate.finish, job.estimate.at_risk), (0, None, True))
+        self.assertIsNone(self.ads.update(job, priority=-2, deadline=90, clear_finish_by=True).finish_by)
+        spec = self.ads.describe_job(job).spec
+        self.assertEqual((spec.fields["priority"], spec.fields["deadline"]), (-2, "90s"))
         self.assertIsNone(self.ads.cancel(job).estimate)
 
     def test_a_keyed_submission_may_be_due_already(self) -> None:

@@ -10,6 +10,7 @@ pool: default
 # The brokers, with the ledger, and the certificate authority.
 controlPlane:
   brokers: 3 # Or 1, for a trial. It can't be changed afterwards.
+  maxLease: 30s # The longest lease that a policy may give, up to 10m. It counts only at the first install.
   # Where others reach each broker, if other clusters must: such as $(POD).sublet.example.net:7400.
   advertise: ""
   # A Secret with a kubeconfig for each other cluster that uses these brokers, under the name of its pool.
@@ -19,7 +20,7 @@ controlPlane:
     size: 10Gi
     # For a trial on a cluster with no volumes. If the authority's pod is deleted, or most brokers' at once, install again.
     ephemeral: false
-  resources:
+  resources: # Enough for 5,000 nodes. For up to 20,000, over several clusters, request 4 cores and 4Gi.
     requests: {cpu: 500m, memory: 512Mi}
   nodeSelector: {}
   tolerations: []
@@ -38,7 +39,7 @@ store:
 
 agent:
   enabled: true # Turn it off if the hosts run the packaged agent, with lent-pods.
-  args: [] # Flags of `sublet agent`.
+  args: [] # Flags of `sublet agent`, such as --ushers=all.
   resources: # Give it no CPU limit: it must act within milliseconds.
     requests: {cpu: 100m, memory: 128Mi}
   nodeSelector: {} # The nodes that lend.

@@ -26,6 +26,9 @@ func sealOf(sum uint32) []byte { return fmt.Appendf(nil, "%s%08x\n", sealPrefix,
 // ErrNotAsPacked is an archive that was read to its end, and is not what was written.
 var ErrNotAsPacked = errors.New("the archive is not as it was packed")
 
+// ErrNoSeal is an archive that was unpacked whole, and has no checksum to say whether it is what was written.
+var ErrNoSeal = errors.New("the archive has no checksum")
+
 // PackSealed is Pack for an archive that nothing else has a checksum of.
 func (l *Listing) PackSealed(to io.Writer) error {
 	sum := crc32.New(castagnoli)
@@ -36,7 +39,7 @@ func (l *Listing) PackSealed(to io.Writer) error {
 	return err
 }
 
-// UnpackSealed is [Unpack] for what PackSealed or Pack wrote. After an error, the folder may hold anything.
+// UnpackSealed is [Unpack] for what PackSealed wrote. After any error but ErrNoSeal, the folder may hold anything.
 func UnpackSealed(root *os.Root, from io.Reader, owner Owner) error {
 	source := &sealReader{from: from}
 	buffered := bufio.NewReaderSize(source, bufferSize)
@@ -54,8 +57,17 @@ func UnpackSealed(root *os.Root, from io.Reader, owner Owner) error {
 		return fmt.Errorf("%w: %w", ErrNotAsPacked, err)
 	case err == nil && beyond > 0:
 		return fmt.Errorf("%w: what follows its end is no checksum that this release knows", ErrNotAsPacked)
+	case err == nil:
+		return ErrNoSeal
 	}
 	return err
+}
+
+// HasSeal reads an archive to its end, and reports whether that has a seal, right or wrong.
+func HasSeal(from io.Reader) (bool, error) {
+	source := &sealReader{from: from}
+	_, err := io.Copy(io.Discard, source)
+	return bytes.HasPrefix(source.tail, []byte(sealPrefix)), err
 }
 
 // sealReader keeps the last SealSize bytes that it has read, and the sum of all before them. It repeats its first error.

@@ -170,18 +170,3 @@ func Opening(conn *net.TCPConn) uint64 {
 	}
 	return info.Bytes_acked
 }
-
-// AwaitDatagrams returns once little of what a UDP socket has sent is left in the node's own queues, or it is closed. Nothing
-// acknowledges a datagram, so a queue beyond the node can't be seen.
-func AwaitDatagrams(conn *net.UDPConn) {
-	const little = 16 << 10
-	raw, err := conn.SyscallConn()
-	for err == nil {
-		queued := 0
-		err = raw.Control(func(fd uintptr) { queued, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }) // It can't fail on an open socket.
-		if queued <= little {
-			return
-		}
-		time.Sleep(time.Millisecond)
-	}
-}

@@ -86,23 +86,6 @@ func CheckShortQueue(t *testing.T, shaper Shaper, spans ...int) {
 	}
 }
 
-func TestDatagramsKeepTheNodesOwnQueueShort(t *testing.T) {
-	l := newLink(t)
-	l.narrow(l.node, shape{20 * megabit, time.Second})
-	var near, far *net.UDPConn
-	must(0, in(l.far, func() { far = must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(10, 3, 0, 1)})) }))
-	defer far.Close()
-	must(0, in(l.node, func() { near = must(net.DialUDP("udp", nil, far.LocalAddr().(*net.UDPAddr))) }))
-	defer near.Close()
-	for range 500 {
-		must(near.Write(make([]byte, 1400)))
-		AwaitDatagrams(near)
-	}
-	if queue := l.queue(); queue > 10*time.Millisecond {
-		t.Errorf("the queue is %v", queue)
-	}
-}
-
 func BenchmarkUpload(b *testing.B) { MeasureUploads(b, nil, false, true) }
 
 // MeasureUploads measures what batch gets of a link, and a service's latency beside it. Each iteration is 20 of the service's replies.

@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a bug that docs/known-issues.md and the README list.
+// Package knownbug marks a test as expected to fail, for a bug that docs/known-issues.md lists.
 package knownbug
 
 import (

@@ -31,9 +31,12 @@ func TestTheManualListsJustTheBugsThatTestsShow(t *testing.T) {
 	const row = "(?m)^\\| `([a-z0-9-]+)` \\|"
 	slices.Sort(shown)
 	shown = slices.Compact(shown)
-	for _, page := range []string{"docs/known-issues.md", "README.md"} {
-		if listed := slices.Sorted(slices.Values(ids(row, page))); !slices.Equal(shown, listed) {
-			t.Errorf("tests show\n%v\nand %s lists\n%v", shown, page, listed)
+	if listed := slices.Sorted(slices.Values(ids(row, "docs/known-issues.md"))); !slices.Equal(shown, listed) {
+		t.Errorf("tests show\n%v\nand the manual lists\n%v", shown, listed)
+	}
+	for _, id := range ids(row, "README.md") {
+		if !slices.Contains(shown, id) {
+			t.Errorf("the README lists %s, which no test shows", id)
 		}
 	}
 }

@@ -53,6 +53,20 @@ func (c *conn) Notify(f func()) bool {
 	return err == nil
 }
 
+// HungUp implements [Prober].
+func (c *conn) HungUp() bool {
+	plain, err := c.use()
+	defer c.done()
+	if err != nil {
+		return true
+	}
+	raw, err := plain.(*net.TCPConn).SyscallConn()
+	ready := 0
+	return err != nil || raw.Control(func(fd uintptr) {
+		ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0) // After an error it is -1.
+	}) != nil || ready > 0
+}
+
 // stripLocked takes the socket from Go's poller, which would wake for its input even with nobody waiting.
 func (c *conn) stripLocked(p *poller) error {
 	raw, err := c.plain.(*net.TCPConn).SyscallConn()

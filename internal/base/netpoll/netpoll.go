@@ -25,3 +25,12 @@ func Notify(conn net.Conn, f func()) bool {
 	n, ok := conn.(Notifier)
 	return ok && n.Notify(f)
 }
+
+// Prober is a connection that can tell, without a read, that its peer has closed it. A wrapper passes the call on with [HungUp].
+type Prober interface{ HungUp() bool }
+
+// HungUp is false for a connection that is no [Prober].
+func HungUp(conn net.Conn) bool {
+	p, ok := conn.(Prober)
+	return ok && p.HungUp()
+}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -150,4 +151,37 @@ func TestWhatOneReadLeftBehindBringsAnotherCall(t *testing.T) {
 	if err := <-nextRead(t, near); !errors.Is(err, io.EOF) {
 		t.Fatal(err)
 	}
+}
+
+func TestAPeerThatHasHungUpIsSeenBehindUnreadInput(t *testing.T) {
+	near, far := pair(t)
+	_, err := far.Write([]byte{1, 2})
+	check(t, err)
+	_, err = near.Read(make([]byte, 1))
+	check(t, err)
+	if HungUp(near) {
+		t.Fatal("an open connection counts as hung up")
+	}
+	check(t, far.Close())
+	for by := time.Now().Add(time.Minute); !HungUp(near); time.Sleep(time.Millisecond) {
+		if time.Now().After(by) {
+			t.Fatal("it was never seen")
+		}
+	}
+}
+
+func TestTheBacklogIsTheAgeOfTheOldestCallThatWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		now := time.Now()
+		p := &poller{queue: []call{{since: now.Add(-3 * time.Second)}, {since: now.Add(-2 * time.Second)}}, unseen: now.Add(-time.Second)}
+		for _, want := range []time.Duration{3 * time.Second, 2 * time.Second, time.Second} {
+			if got := p.backlog(); got != want {
+				t.Errorf("got %v, want %v", got, want)
+			}
+			p.next(0)
+		}
+		if p.beginShift(nil, now); p.backlog() != 0 {
+			t.Errorf("an idle poller has a backlog of %v", p.backlog())
+		}
+	})
 }

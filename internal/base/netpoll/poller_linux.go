@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/internal/base/gctune"
+	"sublet.example/sublet/internal/base/timeslice"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	share = 48
 	// maxEvents bounds one look.
 	maxEvents = 4096
+	// behindAfter is the backlog from which the workers yield to the rest of the process, after each slice of so many calls.
+	behindAfter, slice = 100 * time.Millisecond, 16
 )
 
 // poller is an epoll instance, and the calls that it owes.
@@ -25,10 +28,18 @@ type poller struct {
 
 	mu    sync.Mutex
 	conns map[int32]*conn
-	queue []func()
-	taken int // From the front of queue.
-	shift int // Counts the looks. A worker stops when its shift is over, so those that blocked do not add up.
-	crew  int // The workers of this shift.
+	queue []call
+	// unseen is the time since which input may have come that the poller has not seen. It is zero while it waits for some.
+	unseen time.Time
+	taken  int // From the front of queue.
+	shift  int // Counts the looks. A worker stops when its shift is over, so those that blocked do not add up.
+	crew   int // The workers of this shift.
+}
+
+// call is one that is due, for input that came no earlier than since.
+type call struct {
+	f     func()
+	since time.Time
 }
 
 // shared is the process's poller. It starts on first use.
@@ -69,9 +80,14 @@ func (p *poller) remove(fd int32) {
 func (p *poller) run() {
 	const forever = -1
 	events := make([]unix.EpollEvent, maxEvents)
-	var calls []func()
-	for timeout := forever; ; time.Sleep(gap) {
+	var calls []call
+	var since time.Time
+	for timeout := forever; ; p.pause() {
 		n, _ := unix.EpollWait(p.fd, events, timeout) // Only a signal can fail it.
+		now := time.Now()
+		if timeout == forever {
+			since = now
+		}
 		for _, e := range events[:max(0, n)] {
 			p.mu.Lock()
 			c := p.conns[e.Fd]
@@ -79,10 +95,13 @@ func (p *poller) run() {
 				continue
 			}
 			if f := c.takeNotify(e.Events != unix.EPOLLIN); f != nil {
-				calls = append(calls, f)
+				calls = append(calls, call{f, since})
 			}
 		}
-		if timeout = forever; p.beginShift(calls) {
+		if n < maxEvents {
+			since = now
+		}
+		if timeout = forever; p.beginShift(calls, since) {
 			timeout = 0
 		}
 		clear(calls)
@@ -90,8 +109,41 @@ func (p *poller) run() {
 	}
 }
 
+// pause comes between two looks. If the poller is behind and could not even wake in time, it ends the shift and rests.
+func (p *poller) pause() {
+	began := time.Now()
+	time.Sleep(gap)
+	if p.backlog() >= behindAfter {
+		p.mu.Lock()
+		p.shift++
+		p.mu.Unlock()
+		timeslice.Rest(began)
+	}
+}
+
+// Backlog returns how long the oldest input has waited that is not yet being read.
+func Backlog() time.Duration {
+	p, err := shared()
+	if err != nil {
+		return 0
+	}
+	return p.backlog()
+}
+
+func (p *poller) backlog() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.taken < len(p.queue):
+		return time.Since(p.queue[p.taken].since)
+	case p.unseen.IsZero():
+		return 0
+	}
+	return time.Since(p.unseen)
+}
+
 // beginShift queues calls, starts workers for all that wait, and reports whether there are any.
-func (p *poller) beginShift(calls []func()) bool {
+func (p *poller) beginShift(calls []call, unseen time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	blocked := p.taken < len(p.queue) && p.taken <= p.crew // No worker came back for a second call.
@@ -106,21 +158,26 @@ func (p *poller) beginShift(calls []func()) bool {
 	p.shift++
 	shift := p.shift
 	work := func() {
-		for f := p.next(shift); f != nil; f = p.next(shift) {
-			f()
+		for n, c := 1, p.next(shift); c.f != nil; n, c = n+1, p.next(shift) {
+			if c.f(); n%slice == 0 && time.Since(c.since) >= behindAfter {
+				timeslice.Yield()
+			}
 		}
 	}
 	for range p.crew {
 		go gctune.Borrow(work)
 	}
+	if p.unseen = unseen; len(p.queue) == 0 {
+		p.unseen = time.Time{}
+	}
 	return len(p.queue) > 0
 }
 
-func (p *poller) next(shift int) func() {
+func (p *poller) next(shift int) call {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if shift != p.shift || p.taken == len(p.queue) {
-		return nil
+		return call{}
 	}
 	p.taken++
 	return p.queue[p.taken-1]

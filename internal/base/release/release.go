@@ -5,7 +5,7 @@ import "runtime/debug"
 
 // Number is the release that this source is, or leads up to. The changelog's first heading must agree, since the
 // Debian package takes its version from there.
-const Number = "0.5.0"
+const Number = "0.6.0"
 
 // Version is Number, with the commit if the go command stamped one on this program.
 func Version() string {

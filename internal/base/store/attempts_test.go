@@ -221,7 +221,7 @@ func TestASaveLeavesOnlyItsOwnArchive(t *testing.T) {
 		if err := cutOff.save(t, s); !errors.Is(err, ErrSuperseded) {
 			t.Errorf("a late save gave %v", err)
 		}
-		if left := m.checkpoints(); !slices.Equal(left, []string{last.object(kindArchive), legacyArchive("task")}) {
+		if left := m.checkpoints(); !slices.Equal(left, []string{last.object(kindArchive)}) {
 			t.Errorf("the store has %v", left)
 		}
 	})

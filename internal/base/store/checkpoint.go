@@ -25,7 +25,7 @@ type Attempt struct {
 	Pool string
 	Key  string
 	ID   container.ID
-	// Generation is what its restore gave. It is zero for a container that an agent of 0.3.0 started.
+	// Generation is what its restore gave.
 	Generation Generation
 	// Lapsed reports whether its lease has run out at any time, so that its task may have gone on elsewhere unknown to this node.
 	Lapsed func() bool
@@ -107,10 +107,7 @@ func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, after containe
 // awaited returns ErrSuperseded once no other attempt can have a use for this one's save. A pending object that has gone
 // shows that only if the lease has lapsed. Otherwise someone may have emptied the store, and this node has the only copy.
 func (s *Store) awaited(ctx context.Context, a Attempt) error {
-	switch {
-	case a.Generation == 0:
-		return s.holdsLegacyMark(ctx, a)
-	case !a.Lapsed():
+	if !a.Lapsed() {
 		return nil
 	}
 	return s.stillPending(ctx, a)
@@ -135,9 +132,6 @@ func (s *Store) superseded(ctx context.Context) error {
 // SaveCheckpoint stores a folder that nothing writes to any more, and deletes what that makes obsolete. One whose files hold more
 // than limit is refused. So is one for which sound fails once its files have been read.
 func (s *Store) SaveCheckpoint(ctx context.Context, a Attempt, dir string, limit grant.Bytes, sound func() error) error {
-	if a.Generation == 0 {
-		return s.saveLegacy(ctx, a, dir, limit, sound)
-	}
 	err := s.whileBeating(ctx, a, func() error { return s.putFolder(ctx, a.object(kindArchive), dir, limit, sound, a.Omit...) })
 	if err != nil {
 		return err
@@ -197,27 +191,17 @@ func (s *Store) putChecked(ctx context.Context, name string, content io.Reader, 
 
 // ReleaseCheckpoint lets the next attempt start from the checkpoint as it is.
 func (s *Store) ReleaseCheckpoint(ctx context.Context, a Attempt) error {
-	if a.Generation == 0 {
-		return s.finishLegacy(ctx, a, func() error { return s.putNone(ctx, a) })
-	}
 	if err := s.stillPending(ctx, a); err != nil { // Or this would leave an object of a task that has been deleted.
 		return err
 	}
-	if err := s.putNone(ctx, a); err != nil {
+	if err := s.putBytes(ctx, a.object(kindNone), []byte("\n")); err != nil {
 		return err
 	}
 	return s.bucket.Delete(ctx, a.object(kindPending))
 }
 
-func (s *Store) putNone(ctx context.Context, a Attempt) error {
-	return s.putBytes(ctx, a.object(kindNone), []byte("\n"))
-}
-
 // DiscardCheckpoint removes the checkpoint of a task that has succeeded. It leaves what any later attempt has stored.
 func (s *Store) DiscardCheckpoint(ctx context.Context, a Attempt) error {
-	if a.Generation == 0 {
-		return s.finishLegacy(ctx, a, func() error { return s.bucket.Delete(ctx, legacyArchive(a.Key)) })
-	}
 	if err := s.stillPending(ctx, a); err != nil {
 		return err
 	}

@@ -68,22 +68,11 @@ func (s *Store) lookForSaves(ctx context.Context, in scope, own container.ID) (a
 		}
 		pulses = append(pulses, pulse...)
 	}
-	if all.newest(kindArchive).name != "" { // No agent of 0.3.0 has had the key since.
-		return all, pending, pulses, nil
-	}
-	pulse, busy, err := s.legacySave(ctx, in.key)
-	if busy {
-		pending, pulses = append(pending, legacyMark(in.key), legacyPulse(in.key)), append(pulses, pulse...)
-	}
-	return all, pending, pulses, err
+	return all, pending, pulses, nil
 }
 
 func (s *Store) putPulse(ctx context.Context, a Attempt) error {
-	name := a.object(kindPending)
-	if a.Generation == 0 {
-		name = legacyPulse(a.Key)
-	}
-	return s.putBytes(ctx, name, []byte(rand.Text()))
+	return s.putBytes(ctx, a.object(kindPending), []byte(rand.Text()))
 }
 
 // beat shows that the attempt's node lives.
@@ -97,9 +86,6 @@ func (s *Store) beat(ctx context.Context, a Attempt) error {
 // KeepPending puts back a running attempt's pending object, if someone has removed it. Only an attempt whose spec does not name
 // this one depends on that.
 func (s *Store) KeepPending(ctx context.Context, a Attempt) error {
-	if a.Generation == 0 {
-		return nil
-	}
 	if err := s.stillPending(ctx, a); !errors.Is(err, ErrSuperseded) {
 		return err
 	}

@@ -25,6 +25,9 @@ func (s *Store) fetch(ctx context.Context, name string, to Folder) error {
 func (s *Store) unpackChecked(ctx context.Context, name string, packed io.Reader, to Folder) error {
 	first, second := crc32.New(castagnoli), crc32.New(castagnoli)
 	wrong := unpackInto(to, io.TeeReader(packed, first))
+	if errors.Is(wrong, archive.ErrNoSeal) {
+		wrong = s.checkUnsealed(ctx, name, first.Sum32())
+	}
 	if !errors.Is(wrong, archive.ErrNotAsPacked) {
 		return wrong
 	}

@@ -9,11 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"sublet.example/sublet/internal/base/archive"
-	"sublet.example/sublet/internal/base/knownbug"
 )
 
 // saveTwoFiles returns the name and the content of the archive.
@@ -50,16 +50,41 @@ func TestADamagedCheckpointIsNeverRestored(t *testing.T) {
 }
 
 // Releases up to 0.4.0 wrote the same archive with no seal.
-func TestAChangedByteInAnUnsealedCheckpointIsNoticed(t *testing.T) {
-	m := new(memory)
-	name, sealed := saveTwoFiles(t, m)
-	m.objects.Store(name, bytes.Replace(sealed[:len(sealed)-archive.SealSize], []byte("first\x00"), []byte("fifst\x00"), 1))
-	var broken error
-	if second, err := tryToBegin(t, New(m), "second", "", new(atomic.Bool)); !errors.Is(err, ErrDamaged) {
-		check(t, err)
-		broken = fmt.Errorf("the next attempt began at %q", second.found)
+func TestAnUnsealedCheckpointIsRestoredOnlyAsItWasWhenItsSumWasRecorded(t *testing.T) {
+	own, sealed := saveTwoFiles(t, new(memory))
+	unsealed := sealed[:len(sealed)-archive.SealSize]
+	for _, name := range []string{own, strings.TrimSuffix(own, string(kindArchive)) + string(kindImported), legacyArchive("task")} {
+		m := new(memory)
+		try := func() error {
+			_, err := tryToBegin(t, New(m), "second", "", new(atomic.Bool))
+			return err
+		}
+		convert := func() (recorded []string) {
+			check(t, New(m).SumCheckpoints(t.Context(), func(name string, now bool) {
+				if now {
+					recorded = append(recorded, name)
+				}
+			}))
+			return recorded
+		}
+		m.objects.Store(name, unsealed)
+		m.objects.Store(legacyArchive("stubbed"), stub)
+		m.objects.Store(savesDir("sealed")+"/1.a.tar", sealed)
+		if err := try(); !errors.Is(err, ErrUnchecked) || errors.Is(err, ErrDamaged) {
+			t.Errorf("%s, with no sum: %v", name, err)
+		}
+		if recorded := convert(); !slices.Equal(recorded, []string{name}) {
+			t.Errorf("%s: it recorded the sums of %v", name, recorded)
+		}
+		m.objects.Store(name, bytes.Replace(unsealed, []byte("first\x00"), []byte("fifst\x00"), 1))
+		if again, err := convert(), try(); len(again) > 0 || !errors.Is(err, ErrDamaged) {
+			t.Errorf("%s, with a changed byte: %v, after new sums for %v", name, err, again)
+		}
+		m.objects.Store(name, unsealed)
+		if step := begin(t, New(m), "second").found; step != "first" {
+			t.Errorf("%s: the next attempt began at %q", name, step)
+		}
 	}
-	knownbug.Shows(t, "old-checkpoint-has-no-checksum", `began at "fifst"`, broken)
 }
 
 func TestOneWrongReadDoesNotCondemnACheckpoint(t *testing.T) {

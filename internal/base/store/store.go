@@ -8,6 +8,7 @@
 //	v1/output/ID/index.json               Written last. It names the rest, which counts for nothing without it.
 //	v1/checkpoints/KEY.saves/N.ID.KIND    The objects of the attempt ID, whose generation is N. See saves.go.
 //	v1/checkpoints/KEY.tar, .busy, .pulse Those of releases up to 0.3.0. See legacy.go.
+//	v1/sums/DIGEST                        The checksum of a checkpoint that has none of its own. See unsealed.go.
 package store
 
 import (

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -73,11 +72,12 @@ func (m *memory) List(_ context.Context, dir string) (names []string, _ error) {
 		return nil, fs.ErrPermission
 	}
 	for _, name := range m.names() {
-		if path.Dir(name) == dir {
-			names = append(names, path.Base(name))
+		if rest, beneath := strings.CutPrefix(name, dir+"/"); beneath {
+			first, _, _ := strings.Cut(rest, "/")
+			names = append(names, first)
 		}
 	}
-	return names, nil
+	return slices.Compact(names), nil
 }
 
 func (m *memory) names() (all []string) {

@@ -49,7 +49,7 @@ func TestAReaderThatWaitsBeneathTLSMissesNothing(t *testing.T) {
 			}
 		}
 	}()
-	server := must(newGate(ca.Credentials(pki.Broker, "b").ServerTLS()).handshake(t.Context(), near))
+	server := must(newGate(ca.Credentials(pki.Broker, "b").ServerTLS(), nil).handshake(t.Context(), near))
 	input, reader, waits := InputOf(server), bufio.NewReaderSize(server, 64), 0
 	for {
 		if !input.Buffered(func() error { _, err := reader.Peek(1); return err }) {

@@ -11,20 +11,30 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/base/netpoll"
+	"sublet.example/sublet/internal/base/timeslice"
 	"sublet.example/sublet/internal/pki"
 )
 
 // acceptPause is the wait after a failed accept, which most often means that the process is out of files.
 const acceptPause = 50 * time.Millisecond
 
+// acceptSlice is about as many connections as are accepted and sorted in a millisecond.
+const acceptSlice = 8
+
 // ErrCrowded means that a connection was closed for want of room or time.
 var ErrCrowded = errors.New("too many handshakes are waiting")
+
+// ErrDeferred means that a [Line] did not want a handshake, or that its client gave up waiting. None was computed.
+var ErrDeferred = errors.New("the handshake was put off")
 
 // Options say whom a Port lets in.
 type Options struct {
 	Credentials *pki.Credentials
 	TLS         *tls.Config // From Credentials.ServerTLS, with NextProtos set.
 	Limit       int         // The most sockets, with their handshakes done or not.
+
+	// Line, if set, holds some clients apart from the others until their handshakes are wanted.
+	Line *Line
 
 	// Divert may take a connection that Accept would yield. It must not block. Optional.
 	Divert func(*tls.Conn) (taken bool)
@@ -48,7 +58,7 @@ func Open(listener net.Listener, o Options) *Port {
 	if o.Observe == nil {
 		o.Observe = func(net.Addr, error) {}
 	}
-	p := &Port{Listener: listener, options: o, gate: newGate(o.TLS), sockets: newSockets(o.Limit), secured: make(chan net.Conn)}
+	p := &Port{Listener: listener, options: o, gate: newGate(o.TLS, o.Line), sockets: newSockets(o.Limit), secured: make(chan net.Conn)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	go p.accept()
 	return p
@@ -56,7 +66,7 @@ func Open(listener net.Listener, o Options) *Port {
 
 func (p *Port) accept() {
 	defer p.cancel()
-	for p.ctx.Err() == nil {
+	for n := 1; p.ctx.Err() == nil; n++ {
 		raw, err := p.Listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):
@@ -69,6 +79,9 @@ func (p *Port) accept() {
 				go p.admit(s)
 			} else {
 				p.options.Observe(raw.RemoteAddr(), ErrCrowded)
+			}
+			if n%acceptSlice == 0 && p.gate.yields() { // It never rests: the one caller that matters may be behind thousands.
+				timeslice.Yield()
 			}
 		}
 	}
@@ -98,7 +111,7 @@ func (p *Port) admit(s *socket) {
 // that is closed with bytes unread is reset.
 func refuse(s *socket, why error) {
 	const linger, most = 250 * time.Millisecond, 64 << 10
-	if !errors.Is(why, ErrCrowded) {
+	if !errors.Is(why, ErrCrowded) && !errors.Is(why, ErrDeferred) {
 		defer time.AfterFunc(linger, func() { _ = s.Close() }).Stop()
 		_, _ = io.CopyN(io.Discard, s, most)
 	}

@@ -64,6 +64,9 @@ func (s *socket) Read(p []byte) (int, error) {
 // Notify implements [netpoll.Notifier].
 func (s *socket) Notify(f func()) bool { return netpoll.Notify(s.Conn, f) }
 
+// HungUp implements [netpoll.Prober].
+func (s *socket) HungUp() bool { return netpoll.HungUp(s.Conn) }
+
 func (s *socket) Close() error {
 	s.set.mu.Lock()
 	s.set.removeLocked(s)

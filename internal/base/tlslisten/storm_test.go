@@ -30,7 +30,7 @@ func BenchmarkStorm(b *testing.B) {
 	}
 	ca := pkitest.New(b)
 	config, certs := ca.Credentials(pki.Broker, "b").ServerTLS(), ca.Folder(pki.Node, "n")
-	gated := newGate(config)
+	gated := newGate(config, nil)
 	for name, secure := range map[string]func(net.Conn) (*tls.Conn, error){
 		"gated":   func(c net.Conn) (*tls.Conn, error) { return gated.handshake(context.Background(), c) },
 		"ungated": func(c net.Conn) (*tls.Conn, error) { return tls.Server(c, config), nil },

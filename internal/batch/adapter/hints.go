@@ -44,6 +44,9 @@ func (c *core) hintClass(now mono.Time, k *class) {
 		if slices.ContainsFunc(slices.Collect(maps.Values(c.machines)), (*machine).hasCRIO) {
 			why += ". Nodes with CRI-O take no lent pods, which need containerd"
 		}
+		if slices.ContainsFunc(c.lines.nodes, func(n *session.Node) bool { return n != nil && !n.Grant.TakesPods }) {
+			why += ". Some nodes take no lent pods, which need an agent with --lent-pods and a kubelet with the systemd cgroup driver"
+		}
 		c.give(&k.hint, p, why)
 	case p.aside && p.lacks > 0:
 		c.give(&k.hint, p, lacksSmallPages(p.lacks))

@@ -109,8 +109,10 @@ func (t *term) bindLent(ctx context.Context, o *object, next plan) error {
 // report makes a lent pod show its end, one write at a time. The end is confirmed only once the watch has shown it.
 func (t *term) report(ctx context.Context, o *object, next plan) error {
 	id, end, deleting := uid(o.UID), endOf(next.fate), o.DeletionTimestamp != nil
-	// Only the kubelet knows the result of a pod that has exited, however long it takes to say so.
-	awaited := !deleting && next.stage == ended && next.end.Reason == container.Exited && o.Spec.NodeName != "" && !hasNoResult(o.Pod)
+	// Only the kubelet knows the result of a pod that has exited or done its work, however long it takes to say so.
+	exited := next.stage == ended && next.end.Reason == container.Exited && o.Spec.NodeName != "" || kubeapi.EndedForGood(o.Pod)
+	noResult := kubeapi.Has(o.Pod, kubeapi.NoResult)
+	awaited := !deleting && !noResult && (exited && !isShutOut(o.Pod) || kubeapi.WorkDone(o.Pod))
 	orphaned := deleting && next.stage == ended && end.Reason == container.NodeLost
 	switch {
 	case awaited && kubeapi.Has(o.Pod, kubeapi.Exited):
@@ -119,8 +121,8 @@ func (t *term) report(ctx context.Context, o *object, next plan) error {
 		t.queue.AddAfter(id, t.kubeletsWord-next.finalFor)
 		return nil
 	case awaited: // The pod keeps the end from here on, so that later ends can be confirmed.
-		exited := kubeapi.Setting(corev1.PodCondition{Type: kubeapi.Exited, Message: "its kubelet has yet to give the result"})
-		return t.patch(ctx, o, exited.OnlyOver(o.Pod), "status") // If it has been deleted meanwhile, that may be why it exited.
+		mark := kubeapi.Setting(corev1.PodCondition{Type: kubeapi.Exited, Message: "its kubelet has yet to give the result"})
+		return t.patch(ctx, o, mark.OnlyOver(o.Pod), "status") // If it has been deleted meanwhile, that may be why it exited.
 	case orphaned: // No kubelet will finish it, and a Job would wait for that. The grant's lease has run out, so it is dead.
 		if err := t.api.DeletePod(ctx, o.Namespace, o.Name, o.UID, new(int64(0))); err != nil {
 			return err
@@ -133,20 +135,25 @@ func (t *term) report(ctx context.Context, o *object, next plan) error {
 		if err := t.stillLeads(ctx); err != nil {
 			return err
 		}
-	case next.stage == ended && next.finalFor < t.kubeletsWord:
-		return t.wrote(o, t.api.DisruptUnlessDone(ctx, o.Namespace, o.Name, o.UID, end))
 	}
-	return t.wrote(o, t.api.Disrupt(ctx, o.Namespace, o.Name, o.UID, end))
+	if noResult {
+		return t.wrote(o, t.api.Disrupt(ctx, o.Namespace, o.Name, o.UID, end))
+	}
+	return t.wrote(o, t.api.DisruptUnlessDone(ctx, o.Namespace, o.Name, o.UID, end))
 }
 
-// hasNoResult reports whether the kubelet of a pod that has exited will never give a result. One that restarts before it has told of
-// an eviction forgets that, and tries to start the pod again.
-func hasNoResult(pod *corev1.Pod) bool {
+// isShutOut reports whether the kubelet tries to start a pod that has exited, and so will never give a result. A restart or a further
+// container was still due at the pod's kill, or the kubelet has restarted before it told of an eviction. A kubelet that has yet to
+// see the work's exit may try a sidecar, which says nothing.
+func isShutOut(pod *corev1.Pod) bool {
+	if slices.ContainsFunc(pod.Status.ContainerStatuses, func(c corev1.ContainerStatus) bool { return c.State.Running != nil }) {
+		return false
+	}
 	shutOut := func(c corev1.ContainerStatus) bool {
 		why := c.State.Waiting
 		return why != nil && (strings.Contains(why.Message, lentpod.NotAdmitted) || strings.Contains(why.Message, lentpod.KillMarker+container.Exited.String()))
 	}
-	return kubeapi.Has(pod, kubeapi.NoResult) || slices.ContainsFunc(slices.Concat(pod.Status.InitContainerStatuses, pod.Status.ContainerStatuses), shutOut)
+	return slices.ContainsFunc(slices.Concat(pod.Status.InitContainerStatuses, pod.Status.ContainerStatuses), shutOut)
 }
 
 // endOf returns why a pod that has not finished never will.

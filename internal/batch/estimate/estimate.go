@@ -32,6 +32,8 @@ type Job struct {
 	UsualFit   float64 // The same, on what it has lately lent.
 	MaxRunning int     // Zero means no limit.
 	Together   bool    // It starts nothing unless all fit.
+	Cuts       []Cut   // In order.
+	Longest    float64 // How long before a cut its tasks no longer start.
 	Tasks
 }
 
@@ -94,6 +96,7 @@ func prepare(list []Job, terms []placement.Terms) ([]*job, []*team) {
 	}
 	for i := range list {
 		j := &job{Job: list[i], runTime: list[i].runTime(), from: math.Inf(1), end: math.Inf(1)}
+		j.requeueDoomed()
 		j.work, j.unproven = float64(j.Queued)*j.cost, !j.Finished.Settled(j.Running)
 		if j.work == 0 && j.Queued > 0 && len(j.After) == 0 { // Nothing is known of it, but it must wait for its turn.
 			j.work = leastWork
@@ -148,7 +151,7 @@ func (t *team) ask(now, until float64) {
 	quota := until - now // Seconds of the whole quota.
 	for _, j := range t.jobs {
 		held := j.heldIn(now, until)
-		j.fit = j.fitAt(now)
+		j.fit = j.fitAt(now) * j.leftAt(max(now, min(j.from, until)))
 		t.held, quota = t.held+held/max(j.fit, float64(j.Running), 1), quota-held*t.quotaShare(j)
 	}
 	for _, j := range t.jobs {

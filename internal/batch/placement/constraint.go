@@ -18,6 +18,7 @@ type Constraint struct {
 	Filter   *Filter   // Optional.
 	// Pages is the small pages that the task is expected to hold, if that is known. It waits for a node with room for them.
 	Pages grant.Bytes
+	Doubt Doubt // With any, a node that would otherwise stay empty may try the task now and then.
 }
 
 // Allows reports whether a task can use a node.
@@ -71,9 +72,6 @@ func (l *lane) shuns(n *node) bool {
 	return l.Constraint != Constraint{} && n.Node != nil && !l.Allows(n.Node)
 }
 
-// shunsOlder reports whether they can use no node of an older release.
-func (l *lane) shunsOlder() bool { return l.Level >= grant.CurrentLevel }
-
 // Divert returns a task that [Placer.Next] gave with a node that it has since come to shun. It keeps its place among all shapes,
 // and its team goes back ahead of its equals.
 func (p *Placer[T]) Divert(t *Ticket, task T, shape Shape) {
@@ -89,6 +87,9 @@ func (p *Placer[T]) keyOf(task T, shape Shape) laneKey {
 	key := laneKey{Shape: shape, rank: RankOf(shape.Priority, 0)}
 	if p.ConstraintOf != nil {
 		key.Constraint = p.ConstraintOf(task)
+	}
+	if p.Backfill != nil {
+		key.class = p.Backfill.Class(task)
 	}
 	if p.DueOf != nil {
 		key.rank = RankOf(shape.Priority, p.DueOf(task))
@@ -111,11 +112,4 @@ func (p *Placer[T]) passOver(l *lane, found []*node) []*node {
 		}
 	}
 	return nil
-}
-
-func (p *Placer[T]) indexOf(n *node) *index {
-	if n.older {
-		return &p.older
-	}
-	return &p.index
 }

@@ -10,21 +10,21 @@ import (
 	"sublet.example/sublet/grant"
 )
 
-func TestAnOlderNodeTakesTheFirstTaskInLineThatDoesNotShunIt(t *testing.T) {
+func TestANodeTakesTheFirstTaskInLineThatDoesNotShunIt(t *testing.T) {
 	for seed := range uint64(20) {
 		r, random := newRig(), rand.New(rand.NewPCG(seed, 1))
 		var waiting []*job
 		for range 1000 {
 			request := size(float64(1+random.IntN(8)), float64(1+random.IntN(8)))
 			if random.IntN(3) > 0 {
-				j := &job{Shape: Shape{Request: request}, Constraint: Constraint{Needs: session.Needs{Level: currentIf(random.IntN(4) > 0)}}}
+				j := &job{Shape: Shape{Request: request}, Constraint: Constraint{Needs: session.Needs{Labels: ssdIf(random.IntN(4) > 0)}}}
 				r.Add(&j.Ticket, j, j.Shape)
 				waiting = append(waiting, j)
 				continue
 			}
-			older := random.IntN(4) > 0
-			n := &node{Room: Room{Free: request, Target: request, Node: &session.Node{Grant: grant.Grant{Level: currentIf(!older)}}}, older: older}
-			i := slices.IndexFunc(waiting, func(j *job) bool { return j.Request.Fits(request) && (j.Level == 0 || !older) })
+			plain := random.IntN(4) > 0
+			n := &node{Room: Room{Free: request, Target: request, Node: &session.Node{Grant: grant.Grant{Labels: ssdIf(!plain)}}}}
+			i := slices.IndexFunc(waiting, func(j *job) bool { return j.Request.Fits(request) && (j.Labels == "" || !plain) })
 			if got := r.laneFor(n); (got == nil) != (i < 0) || got != nil && got.head.task != waiting[i] {
 				t.Fatalf("seed %d: %+v goes to %+v, not to number %d in line", seed, n.Room, got, i)
 			}
@@ -36,11 +36,12 @@ func TestAnOlderNodeTakesTheFirstTaskInLineThatDoesNotShunIt(t *testing.T) {
 	}
 }
 
-func currentIf(current bool) grant.Level {
-	if current {
-		return grant.CurrentLevel
+// ssdIf returns a label that some nodes have, and some tasks select.
+func ssdIf(ssd bool) grant.Labels {
+	if ssd {
+		return grant.LabelsOf(map[string]string{"disk": "ssd"})
 	}
-	return grant.CurrentLevel - 1
+	return ""
 }
 
 func allBut(willing, nodes int) *Refusers {
@@ -53,7 +54,7 @@ func allBut(willing, nodes int) *Refusers {
 	return r
 }
 
-// Teams, quotas, priorities and sizes make for claims of every kind, while nodes are upgraded and put back.
+// Teams, quotas, priorities and sizes make for claims of every kind, while nodes gain and lose a label.
 func TestNoTaskIsOfferedANodeThatItShunsAndAllStartInTheEnd(t *testing.T) {
 	const tasks = 600
 	for seed := range uint64(20) {
@@ -77,17 +78,17 @@ func TestNoTaskIsOfferedANodeThatItShunsAndAllStartInTheEnd(t *testing.T) {
 				t.Fatalf("seed %d: %d tasks never start", seed, r.Waiting())
 			}
 			changed := random.IntN(len(rooms))
-			rooms[changed].Node.Grant.Level = currentIf(random.IntN(3) == 0)
+			rooms[changed].Node.Grant.Labels = ssdIf(random.IntN(3) == 0)
 			r.SetNode(r.now, changed, rooms[changed])
 			for j, node, ok := r.Next(r.now); ok; j, node, ok = r.Next(r.now) {
 				switch room := &rooms[node]; {
-				case room.Node.Grant.Level < j.Level, j.Refusers.Has(room.Node):
+				case j.Labels != "" && room.Node.Grant.Labels == "", j.Refusers.Has(room.Node):
 					t.Fatalf("seed %d: %+v is offered a node that it shuns", seed, j.Shape)
 				case refusers[j].Has(room.Node):
 					j.Refusers = refusers[j]
 					r.Divert(&j.Ticket, j, j.Shape)
-				case room.isOlder() && needy[j]:
-					j.Level = grant.CurrentLevel
+				case room.Node.Grant.Labels == "" && needy[j]:
+					j.Labels = ssdIf(true)
 					r.Divert(&j.Ticket, j, j.Shape)
 				default:
 					r.Use(j.Team, j.Request)

@@ -44,11 +44,12 @@ type index struct {
 }
 
 func (x *index) update(n *node) {
-	if n.Free.CPU <= 0 || n.Free.Memory <= 0 {
+	free := n.plain()
+	if free.CPU <= 0 || free.Memory <= 0 {
 		x.remove(n)
 		return
 	}
-	cpu, memory := levelsOf(n.Free)
+	cpu, memory := levelsOf(free)
 	c := &x.cells[cpu][memory]
 	if n.cell == c {
 		return
@@ -108,7 +109,7 @@ func (x *index) roomiest(request grant.Resources, found []*node) []*node {
 func (x *index) probe(c *cell, request grant.Resources, found []*node) []*node {
 	i := x.turn % len(c.nodes)
 	for range min(len(c.nodes), maxProbes) {
-		if n := c.nodes[i]; request.Fits(n.Free) {
+		if n := c.nodes[i]; request.Fits(n.plain()) {
 			if found = append(found, n); len(found) == cap(found) {
 				break
 			}

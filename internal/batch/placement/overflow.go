@@ -20,18 +20,17 @@ type overflow struct {
 
 // branch is a lane in the overflow, and the subtree below it. It fills two cache lines, and holds all that a search needs.
 type branch struct {
-	below      [2]*branch
-	least      grant.Resources // Of the subtree, for each resource.
-	first      place           // Of the subtree.
-	own        place
-	rank       uint64 // Unique, and as good as random. The higher is nearer to the root.
-	shunsOlder bool   // Every lane of the subtree does.
+	below [2]*branch
+	least grant.Resources // Of the subtree, for each resource.
+	first place           // Of the subtree.
+	own   place
+	rank  uint64 // Unique, and as good as random. The higher is nearer to the root.
 }
 
 func (o *overflow) insert(l *lane) {
 	o.serial++
 	rank := o.serial * 0x9e3779b97f4a7c15
-	l.branch = &branch{least: l.Request, first: l.place(), own: l.place(), rank: (rank ^ rank>>32) * 0xbf58476d1ce4e5b9, shunsOlder: l.shunsOlder()}
+	l.branch = &branch{least: l.Request, first: l.place(), own: l.place(), rank: (rank ^ rank>>32) * 0xbf58476d1ce4e5b9}
 	o.root = o.root.with(l.branch)
 }
 
@@ -50,7 +49,7 @@ func (p *place) ahead(other *place) bool { return other == nil || comparePlaces(
 
 func (t *branch) search(room grant.Resources, on *node, best *place) *place {
 	switch {
-	case t == nil || !t.least.Fits(room) || t.shunsOlder && on != nil && on.older || !t.first.ahead(best):
+	case t == nil || !t.least.Fits(room) || !t.first.ahead(best):
 		return best
 	case t.first.fits(room, on):
 		return &t.first
@@ -122,7 +121,7 @@ func join(low, high *branch) *branch {
 
 // summed works out afresh what t knows of its subtree, and returns t.
 func (t *branch) summed() *branch {
-	t.first, t.least, t.shunsOlder = t.own, t.own.request, t.own.constrained && t.own.lane.shunsOlder()
+	t.first, t.least = t.own, t.own.request
 	for _, child := range t.below {
 		if child != nil {
 			t.count(child)
@@ -132,7 +131,6 @@ func (t *branch) summed() *branch {
 }
 
 func (t *branch) count(child *branch) {
-	t.shunsOlder = t.shunsOlder && child.shunsOlder
 	if t.least = t.least.Min(child.least); child.first.ahead(&t.first) {
 		t.first = child.first
 	}

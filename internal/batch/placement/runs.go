@@ -40,7 +40,7 @@ func (p *Placer[T]) matchInRuns(now mono.Time) (*lane, *node) {
 	case r.behindSince == 0:
 		r.behindSince = now
 	case now.Sub(r.behindSince) >= behindAfter:
-		r.node, r.left = n, int(min(longestRun, runShare*copies(n.Free, l.Request)))-1
+		r.node, r.left = n, int(min(longestRun, runShare*copies(n.plain(), l.Request)))-1
 	}
 	return l, n
 }

@@ -8,7 +8,6 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/batch/placement"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -64,7 +63,7 @@ func (c *Core) Admit(now mono.Time, owner string, tasks []Submission, size grant
 			return 0, err
 		}
 	}
-	if err := c.Fits(len(tasks), size); err != nil {
+	if err := c.Fits(team, len(tasks), size); err != nil {
 		return 0, err
 	}
 	return c.Submit(now, owner, tasks...), nil
@@ -83,7 +82,7 @@ func (c *Core) AdmitJob(now mono.Time, j *CheckedJob, row *pb.JobRow, after []*p
 	if err := c.checkPriority(owner, team, j.spec.Priority); err != nil {
 		return 0, err
 	}
-	if err := c.Fits(j.tasks, j.size); err != nil {
+	if err := c.Fits(team, j.tasks, j.size); err != nil {
 		return 0, err
 	}
 	var waits []uint64
@@ -99,7 +98,7 @@ func (c *Core) AdmitJob(now mono.Time, j *CheckedJob, row *pb.JobRow, after []*p
 		}
 	}
 	row.Job.Team, row.Job.After = team, waits
-	c.SubmitJob(now, row, placement.ShapeOf(j.spec), j.partOf)
+	c.SubmitJob(now, row, j.spec, j.partOf)
 	id := TaskID(row.GetJob().GetId())
 	c.holdJobSpec(c.open[id], j.spec)
 	if failed != 0 {

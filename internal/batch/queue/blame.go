@@ -128,9 +128,11 @@ func (t *task) lacksEnd() bool {
 }
 
 // noteForgotten follows the adoptions from a restored ledger. A member's container that it has forgotten is killed, and has no end.
+// It also finds the unexplained stops that an earlier leader had yet to act on.
 func (c *Core) noteForgotten(now mono.Time) {
 	for _, g := range c.allGroups {
 		c.eachTaskOf(g.job, func(t *task) {
+			g.unexplained = g.unexplained || t.phase.queued() && t.endedUnexplained()
 			if t.lacksEnd() {
 				g.noteKill(now, t)
 			}

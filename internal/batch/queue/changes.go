@@ -113,7 +113,7 @@ func (c *Core) restore(t *task, from *Task) {
 		} else if c.lastJob.Job != from.Job {
 			c.lastJob = c.plainJob(from.Job)
 		}
-		t = &task{id: from.ID, job: c.lastJob, shape: from.Shape, specSize: from.SpecSize, keyed: from.Keyed, keepsOutput: from.KeepsOutput}
+		t = &task{id: from.ID, job: c.lastJob, shape: from.Shape, deadline: from.Deadline, specSize: from.SpecSize, keyed: from.Keyed, keepsOutput: from.KeepsOutput}
 		t.shape.Team = t.job.team
 		c.admit(t)
 		c.enqueue(t, c.placer.Add)

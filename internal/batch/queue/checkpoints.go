@@ -1,13 +1,10 @@
 package queue
 
-import (
-	"sublet.example/sublet/container"
-	"sublet.example/sublet/grant"
-)
+import "sublet.example/sublet/container"
 
 // checkpointState is what the queue stores about a task's checkpoint.
 type checkpointState struct {
-	// saver is the container whose save the next one waits for. A spec that names one goes to no node of 0.3.0, which could not read that save.
+	// saver is the container whose save the next one waits for.
 	saver container.ID
 	used  bool // The store may have something of it, which is deleted once the task is final.
 }
@@ -21,12 +18,7 @@ func (t *task) saver() container.ID {
 
 // noteSaver takes the end of one of a task's containers. A lost node could not say that a save follows, but may be making one.
 func (c *Core) noteSaver(t *task, r *container.Record) {
-	saves := r.End.SavesCheckpoint
-	if t.checkpoint.used && r.End.Reason == container.NodeLost {
-		node := c.link.Node(r.Node)
-		saves = node != nil && node.Grant.Level >= grant.Level040
-	}
-	if saves {
+	if r.End.SavesCheckpoint || t.checkpoint.used && r.End.Reason == container.NodeLost {
 		t.checkpoint = checkpointState{saver: r.ID, used: true}
 	}
 }

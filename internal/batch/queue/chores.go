@@ -19,20 +19,22 @@ const SliceTasks = 4096
 // that finds a job with tasks missing cancels it, and its submitter's next try makes another.
 type chore struct {
 	shape       placement.Shape
+	deadline    Seconds
 	partOf      func(index int) *container.Spec
 	key         *pb.KeyRow
 	uncancelled uint32 // The tasks below this index.
 }
 
-// SubmitJob adds a listed job, and gives it its id. Each of its tasks has the row's spec, of this shape, with a part added
+// SubmitJob adds a listed job, and gives it its id. Each of its tasks has this spec, which is the row's, with a part added
 // unless partOf is nil. The caller has checked all that, and [Core.Fits]. The row waits only for open jobs.
-func (c *Core) SubmitJob(now mono.Time, row *pb.JobRow, shape placement.Shape, partOf func(index int) *container.Spec) {
+func (c *Core) SubmitJob(now mono.Time, row *pb.JobRow, spec *container.Spec, partOf func(index int) *container.Spec) {
 	m := row.GetJob()
 	m.Id, m.SubmittedAt = uint64(c.next), timeTo(c.wall(now))
-	c.next, c.missing = c.next+TaskID(m.GetTasks()), c.missing+int(m.GetTasks())
+	c.next += TaskID(m.GetTasks())
 	j := c.openJob(row)
-	shape.Team = j.team
-	work := &chore{shape: shape, partOf: partOf, key: row.GetKey()}
+	c.occupy(j.team, int(m.GetTasks()), 0)
+	work := &chore{shape: placement.ShapeOf(spec), deadline: secondsOf(spec.Deadline), partOf: partOf, key: row.GetKey()}
+	work.shape.Team = j.team
 	row.Key, row.Missing = nil, m.GetTasks()
 	c.begin(now, j, work)
 }
@@ -53,7 +55,8 @@ func (c *Core) cancelTasks(now mono.Time, j *job) {
 	}
 	missing, added := j.row.GetMissing(), j.row.GetJob().GetTasks()-j.row.GetMissing()
 	if j.chore != nil {
-		c.missing, j.row.Key = c.missing-int(missing), j.chore.key
+		c.occupy(j.team, -int(missing), 0)
+		j.row.Key = j.chore.key
 	}
 	c.hold(j)
 	if j.row.Missing, j.row.Cancelling = 0, true; missing > 0 {
@@ -137,7 +140,7 @@ func (c *Core) doSlice(now mono.Time, j *job) {
 func (c *Core) addSlice(j *job, work *chore) {
 	for range min(SliceTasks, j.row.GetMissing()) {
 		index := j.row.GetJob().GetTasks() - j.row.GetMissing()
-		t := &task{id: j.ID + TaskID(index), job: j, shape: work.shape}
+		t := &task{id: j.ID + TaskID(index), job: j, shape: work.shape, deadline: work.deadline}
 		if work.partOf != nil {
 			part := work.partOf(int(index))
 			t.specSize = int32(partSize(part))
@@ -145,6 +148,6 @@ func (c *Core) addSlice(j *job, work *chore) {
 		}
 		c.add(t)
 		j.row.Missing--
-		c.missing--
+		c.occupy(j.team, -1, 0)
 	}
 }

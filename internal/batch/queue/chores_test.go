@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"sublet.example/sublet/internal/batch/placement"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -45,7 +44,7 @@ func TestAJobThatACrashCutsShortRunsNothingAndFreesItsKey(t *testing.T) {
 	for seed := range uint64(12) {
 		w, random := newWorld(t, 2), rand.New(rand.NewPCG(seed, 0))
 		row := &pb.JobRow{Job: &pb.Job{Tasks: largeJob}, Key: &pb.KeyRow{Key: "k"}}
-		w.SubmitJob(w.now, row, placement.ShapeOf(queuetest.JobSpec()(0)), nil)
+		w.SubmitJob(w.now, row, queuetest.JobSpec()(0), nil)
 		job := TaskID(row.GetJob().GetId())
 		for range 1 + random.IntN(2) {
 			w.save()
@@ -60,7 +59,7 @@ func TestAJobThatACrashCutsShortRunsNothingAndFreesItsKey(t *testing.T) {
 			}
 		}
 		w.settle()
-		if stored := w.storedJob(job); stored.GetState() != pb.JobState_JOB_STATE_CANCELLED || stored.GetCancelled() != largeJob || len(w.order)+w.tasks.len()+w.missing != 0 {
+		if stored := w.storedJob(job); stored.GetState() != pb.JobState_JOB_STATE_CANCELLED || stored.GetCancelled() != largeJob || len(w.order)+w.tasks.len()+w.heldByAll.tasks != 0 {
 			t.Fatalf("seed %d: %v, with %d containers and %d tasks", seed, stored, len(w.order), w.tasks.len())
 		}
 		for _, changes := range w.disk {

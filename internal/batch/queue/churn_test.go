@@ -19,9 +19,10 @@ func BenchmarkMillionTaskJob(b *testing.B) {
 	b.Run("plain", func(b *testing.B) { runMillion(b, func(*pb.SubmitJobRequest) {}) })
 	b.Run("capped", func(b *testing.B) { runMillion(b, func(m *pb.SubmitJobRequest) { m.MaxRunning = 10_000 }) })
 	b.Run("due", func(b *testing.B) { runMillion(b, dueIn(time.Hour)) })
+	b.Run("window", func(b *testing.B) { runMillion(b, limited(time.Minute), grant.Window{From: 1 << 32, Until: 1<<32 + 1}) })
 }
 
-func runMillion(b *testing.B, change func(*pb.SubmitJobRequest)) {
+func runMillion(b *testing.B, change func(*pb.SubmitJobRequest), windows ...grant.Window) {
 	const nodes, each = 2000, 10
 	var took time.Duration
 	for b.Loop() {
@@ -41,6 +42,7 @@ func runMillion(b *testing.B, change func(*pb.SubmitJobRequest)) {
 		link.Step(now)
 		link.Opened(now, net.opening, &api.Opened{Session: api.Session{Cluster: cluster, Pool: "p", Number: 1}, Brokers: []api.Broker{{Address: "a"}}})
 		link.Step(now)
+		link.Feed(now, net.line, &api.Feed{Calendar: &api.Calendar{Windows: windows}})
 		for node := range nodes {
 			version := grant.Version{Cluster: cluster, Epoch: 1, Counter: 1}
 			link.Feed(now, net.line, &api.Feed{Grants: []grant.Grant{{Node: fmt.Sprint("node-", node), Level: grant.CurrentLevel, Version: version, Target: queuetest.Cores(each), Amount: queuetest.Cores(each)}}})

@@ -64,6 +64,7 @@ func encodeRow(t *Task) ([]byte, error) {
 		NextBackoffMicros: t.nextBackoff.Microseconds(), Dropped: uint32(t.dropped), Signalled: uint32(t.signalled),
 		CheckpointSaver: string(t.checkpoint.saver), Checkpointed: t.checkpoint.used,
 		RetryAt: int64(t.retryAt), Requests: t.requests, Revived: t.Revived, Dismissed: t.dismissed, Undecided: t.undecided,
+		DeadlineSeconds: uint32(t.Deadline),
 	}
 	if t.State.Final() {
 		row.State = pb.TaskState(t.State)
@@ -93,7 +94,7 @@ func DecodeRow(data []byte) (Task, error) {
 			},
 		},
 		SpecSize: m.GetSpecBytes(), Keyed: m.GetKeyed(), KeepsOutput: m.GetNamed(), collecting: m.GetCollecting(),
-		Revived: m.GetRevived(), requests: m.GetRequests(), dismissed: m.GetDismissed(),
+		Revived: m.GetRevived(), requests: m.GetRequests(), dismissed: m.GetDismissed(), Deadline: Seconds(m.GetDeadlineSeconds()),
 	}, cmp.Or(err, CheckKnown(&m))
 }
 

@@ -29,8 +29,7 @@ func (c *Core) setDue(j *job, due placement.Due) {
 	}
 	j.due = due
 	if !j.held && c.open[j.ID] == j {
-		c.reranking = slices.DeleteFunc(c.reranking, func(r rerank) bool { return r.job == j || c.open[r.job.ID] != r.job })
-		c.rerankSlice(rerank{job: j})
+		c.rerankAll(j)
 	}
 	for _, id := range j.row.GetAwaited() {
 		switch other := c.open[TaskID(id)]; {
@@ -43,17 +42,26 @@ func (c *Core) setDue(j *job, due placement.Due) {
 	}
 }
 
-// rerank is a job whose tasks from some place on are in line by a time that it no longer has.
+// rerank is a job whose tasks from some place on are in line by a time or a priority that it no longer has.
 type rerank struct {
 	job  *job
 	from uint32
+}
+
+func (c *Core) rerankAll(j *job) {
+	c.reranking = slices.DeleteFunc(c.reranking, func(r rerank) bool { return r.job == j || c.open[r.job.ID] != r.job })
+	c.rerankSlice(rerank{job: j})
 }
 
 // rerankSlice moves some of those, and leaves the rest to [Core.Advance].
 func (c *Core) rerankSlice(r rerank) {
 	tasks := r.job.row.GetJob().GetTasks()
 	for until := min(r.from+SliceTasks, tasks); r.from < until; r.from++ {
-		if t := c.tasks.get(r.job.ID + TaskID(r.from)); t != nil && t.phase == ready {
+		t := c.tasks.get(r.job.ID + TaskID(r.from))
+		if t == nil {
+			continue
+		}
+		if t.shape.Priority = r.job.priority(t.shape.Priority); t.phase == ready {
 			c.enqueue(t, c.placer.Add)
 		}
 	}

@@ -48,7 +48,7 @@ func (c *Core) countEnd(now mono.Time, t *task, e ending) {
 	if !e.ranAgain {
 		c.heedCancel(t, r)
 	}
-	if c.heedWholeStop(now, t, e); t.phase == collecting {
+	if t.phase == collecting {
 		c.endStray(now, t, r)
 		return
 	}
@@ -75,8 +75,9 @@ func (c *Core) countEnd(now mono.Time, t *task, e ending) {
 	if t.End = r.End; t.Container == "" {
 		t.Last = r.ID
 	}
-	if present && t.startedAt != 0 {
-		c.placer.Ended(now, t.nodeIndex, t.shape, now.Sub(t.startedAt), r.End.Reason)
+	c.heedUnexplainedStop(t, e)
+	if present {
+		c.noteVacated(now, t)
 	}
 	c.learnPages(now, t, &r.End)
 	givenUp := isOwnStop(r) && t.job.group == nil && !t.cancelling

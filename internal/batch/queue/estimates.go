@@ -29,6 +29,7 @@ const (
 // workload follows the tasks of a listed job, or all of a team's single tasks.
 type workload struct {
 	shape               placement.Shape // Of the newest.
+	deadline            Seconds         // Of the same.
 	selector            grant.Labels    // As in tries.
 	unfinished, running int
 	// Both are of the running tasks' starts. The sum may wrap around, which its difference from a multiple of the time undoes.
@@ -45,6 +46,7 @@ type jobName struct {
 type workloads struct {
 	singles  []*workload // By team.
 	pastRuns map[jobName]estimate.Runs
+	lessons  uint64 // How often that has changed.
 }
 
 // count is setPhase's part.
@@ -72,7 +74,7 @@ func (c *Core) learnRunTime(now mono.Time, t *task, r *container.Record) {
 		if row.GetRunTimes() == nil {
 			row.RunTimes = new(pb.RunTimes)
 		}
-		times = row.GetRunTimes()
+		times, t.job.learned = row.GetRunTimes(), learned{}
 		c.noteJob(t.job)
 	} else if times.GetCount() == 2*singlesMemory {
 		times.Count, times.SumSeconds, times.SumSquares, times.LostSeconds = singlesMemory, times.GetSumSeconds()/2, times.GetSumSquares()/2, times.GetLostSeconds()/2
@@ -104,6 +106,7 @@ func (c *Core) rememberRuns(j *job) {
 	runs := runsOf(j.row.GetRunTimes())
 	runs.Whole = true
 	c.pastRuns[name] = runs
+	c.lessons++
 }
 
 // Outstanding is the unfinished work at one moment. It shares nothing with the Core, so its estimates need no lock.
@@ -111,6 +114,7 @@ type Outstanding struct {
 	at    Time
 	jobs  []outstanding
 	terms []placement.Terms
+	caps  outlookOfCaps
 }
 
 type outstanding struct {
@@ -139,6 +143,9 @@ func (c *Core) Outstanding(now mono.Time) *Outstanding {
 		}
 		left := outstanding{Job: j.load.left(o.at, j.due, runs), id: j.ID, after: slices.Clone(m.GetAfter()), selector: j.load.selector, due: j.due}
 		left.MaxRunning, left.Together = int(m.GetMaxRunning()), m.GetTogether()
+		if longest := c.heeded(j, j.load.deadline, 0); slices.ContainsFunc(c.announced, func(w grant.Window) bool { return waitsFor(&w, longest) }) {
+			left.Longest = (longest + startMargin).Seconds()
+		}
 		if m.GetFinishBy() != nil {
 			left.watcher = j.teamName()
 		}
@@ -146,6 +153,7 @@ func (c *Core) Outstanding(now mono.Time) *Outstanding {
 	}
 	if c.inTouch(now) {
 		c.fitToPool(o.jobs)
+		o.caps = c.outlookOfCaps()
 	}
 	return o
 }
@@ -228,6 +236,7 @@ func (o *Outstanding) Estimate() Estimates {
 	jobs, places := make([]estimate.Job, len(o.jobs)), make(map[TaskID]int, len(o.jobs))
 	for i := range o.jobs {
 		jobs[i], places[o.jobs[i].id] = o.jobs[i].Job, i
+		jobs[i].Cuts = o.caps.cutsFor(o.at, jobs[i].Request)
 		for _, id := range o.jobs[i].after {
 			if place, open := places[TaskID(id)]; open {
 				jobs[i].After = append(jobs[i].After, place)
@@ -236,8 +245,9 @@ func (o *Outstanding) Estimate() Estimates {
 	}
 	all := Estimates{ByJob: make(map[TaskID]*pb.Estimate, len(jobs)), AtRisk: map[string]int{}}
 	for i, finish := range estimate.Finishes(jobs, o.terms) {
-		j, m := &o.jobs[i], &pb.Estimate{LowerBound: finish.LowerBound}
-		if !finish.Never {
+		j, m := &o.jobs[i], new(pb.Estimate)
+		o.caps.show(&jobs[i], &finish, m)
+		if m.LowerBound = finish.LowerBound; !finish.Never {
 			m.Finish = timeTo(o.at.add(finish.In))
 		}
 		if due := time.Unix(int64(j.due), 0); j.due != 0 {

@@ -312,7 +312,7 @@ func TestARetryKeepsTheOutputOfTheAttemptThatFailedUntilTheNextReplacesIt(t *tes
 func TestARetryResumesFromACheckpointWhichStaysUntilTheJobIsCancelled(t *testing.T) {
 	w := newStoredWorld(t, 0)
 	w.settle()
-	w.lend("n", 2, 1, false)
+	w.lend("n", 2, 1)
 	job := w.array(1, func(m *pb.SubmitJobRequest) { m.Spec.Checkpoint = "/saved" })
 	var saver container.ID
 	for attempt := range 2 {
@@ -357,8 +357,8 @@ func TestABadOptionIsRefusedByName(t *testing.T) {
 		m := queuetest.ArrayOf(2)
 		change(m)
 		_, err := CheckJob(m)
-		if bad, ok := errors.AsType[*apipb.FieldError](err); !ok || bad.Field != field || NewerField(m) != field {
-			t.Errorf("%s: %v, and 0.3.0 would ignore %q", field, err, NewerField(m))
+		if bad, ok := errors.AsType[*apipb.FieldError](err); !ok || bad.Field != field {
+			t.Errorf("%s: %v", field, err)
 		}
 	}
 }

@@ -59,9 +59,8 @@ type group struct {
 	// blockers is the containers that outlasted its patience. Some may never end, so it keeps no room that it needs theirs for.
 	blockers map[*task]container.ID
 	dirty    bool
-	// stopped has the members whose containers have been stopped with no reason, one after another from stoppedAt on. See heedWholeStop.
-	stopped   map[TaskID]bool
-	stoppedAt time.Time
+	// unexplained is set while a member that was stopped with no reason is yet to be cancelled.
+	unexplained bool
 	blame
 }
 
@@ -125,6 +124,8 @@ func (c *Core) tendGroups(now mono.Time) (members int) {
 
 func (c *Core) tendGroup(now mono.Time, g *group) {
 	switch {
+	case g.unexplained && (g.state != stopping || g.withContainer() == 0):
+		c.cancelUnexplained(now, g)
 	case g.withContainer() > 0:
 		c.mend(now, g)
 	case g.undecided > 0:
@@ -193,7 +194,7 @@ func (c *Core) rest(now mono.Time, g *group, pause time.Duration) {
 func (c *Core) gather(now mono.Time, g *group) {
 	c.dropOffers(now, g, func(p pick) bool {
 		node := c.session.Nodes()[p.node]
-		return p.phase != loading || !c.reserved[p.node].Fits(node.Free()) || !p.constraint().Allows(node) ||
+		return p.phase != loading || !c.reserved[p.node].Fits(node.Free()) || !p.constraint().Allows(node) || c.meetsWindow(p.task, node, p.request) ||
 			c.placer.KeptForMore(p.node, p.shape, g.rank(), node.Grant.Target.Beyond(c.reserved[p.node])) // Each would wait for the other.
 	})
 	switch holder := c.turn.Holder(); {
@@ -323,7 +324,7 @@ func (c *Core) fitsTotal(g *group) bool {
 // lentFor counts the members that the nodes lend enough for. It stops once that is all.
 func (c *Core) lentFor(g *group) int {
 	sum, least := c.requestsOf(g)
-	all, blocked := int64(g.queued()), g.blocked()
+	all, blocked, longest := int64(g.queued()), g.blocked(), c.heeded(g.job, g.job.load.deadline, 0)
 	var members int64
 	var lent grant.Resources
 	for _, n := range c.session.Nodes() {
@@ -332,6 +333,9 @@ func (c *Core) lentFor(g *group) int {
 		}
 		if n.Grant.Labels.Include(g.job.load.selector) && (g.job.refusers == nil || !g.job.refusers.Has(n)) {
 			room := n.Grant.Target.Beyond(blocked[n.Grant.Node])
+			if w := c.windowAgainst(n, runClass{room, longest}, grant.Resources{}); w != nil {
+				room = room.Min(w.Cap.Over(&n.Grant))
+			}
 			members, lent = members+placement.WholeCopies(room, least), lent.Add(room)
 		}
 	}
@@ -414,6 +418,7 @@ func (c *Core) adoptMember(now mono.Time, t *task, r *container.Record) {
 	if t.wasKilled() && c.wall(now).sub(t.Started) < mendWithin {
 		g.noteKill(now, t)
 	}
+	g.unexplained = g.unexplained || r.Stopping && r.StopReason == 0 && !t.cancelling
 	switch {
 	case g.state == stopping:
 		c.stop(t, r.ID)
@@ -453,6 +458,9 @@ func (c *Core) explainGroup(now mono.Time, t *task) (pb.WaitReason, string) {
 		why = fmt.Sprintf("they keep no room until more of the %d tasks that outlasted their last wait have ended", len(g.blockers))
 	case !c.couldFit(g):
 		reason, why = pb.WaitReason_WAIT_REASON_FITS_NO_NODE, fmt.Sprintf("the whole pool lends enough for only %d", c.lentFor(g))
+		if len(c.announced) > 0 {
+			why += fmt.Sprintf(", within its caps: %v", c.announced[0])
+		}
 	case holder != nil && holder != g:
 		why = "another group is gathering room, so this one starts only if it finds all of its own at once, or in its turn"
 	case g.state == resting:

@@ -20,14 +20,14 @@ func (w *world) outgrow(t *testing.T) {
 func TestATaskFailsForItsMemoryOnlyInSmallPages(t *testing.T) {
 	w := newWorld(t, 0)
 	w.settle()
-	w.lend("n", 2, 1, false)
+	w.lend("n", 2, 1)
 	id := w.submit(queuetest.JobSpec()(0))
 	w.outgrow(t)
-	w.lend("n", 3, 0, false)
+	w.lend("n", 3, 0)
 	w.settle()
 	w.crash()
 	w.settle()
-	w.lend("n", 4, 1, false)
+	w.lend("n", 4, 1)
 	w.settle()
 	if w.want(id, Running, 1); w.lastSpec.HugePages {
 		t.Error("it ran in huge pages again after a restart of the scheduler")
@@ -56,7 +56,7 @@ func TestATaskWithAStreamedInputNeverRisksARerun(t *testing.T) {
 	w, spec := newWorld(t, 0), queuetest.JobSpec()(0)
 	spec.StreamStdin, spec.HugePages = true, true
 	w.settle()
-	w.lend("n", 2, 1, false)
+	w.lend("n", 2, 1)
 	id := w.submit(spec)
 	w.settle()
 	if w.want(id, Running, 0); w.lastSpec.HugePages {

@@ -2,10 +2,10 @@ package queue
 
 import (
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
@@ -23,7 +23,6 @@ const firstYear, lastYear = 2000, 2100
 func (j *CheckedJob) checkOptions() error {
 	m := j.request
 	delay, memory := m.GetRetryDelay().AsDuration(), grant.Bytes(m.GetMaxMemoryBytes())
-	year := m.GetFinishBy().AsTime().Year()
 	both := slices.IndexFunc(m.GetAfterAny(), func(id uint64) bool { return slices.Contains(m.GetAfter(), id) })
 	switch {
 	case int64(m.GetFirstIndex())+int64(j.tasks)-1 > MaxIndex:
@@ -38,7 +37,12 @@ func (j *CheckedJob) checkOptions() error {
 		return badField("together", "is for at most %d tasks, and the job has %d", MaxGroup, j.tasks)
 	case m.GetTogether() && m.GetMaxRunning() > 0:
 		return badField("max_running", "can't be set for tasks that start together")
-	case m.GetFinishBy() != nil && (year < firstYear || year > lastYear):
+	}
+	return checkFinishBy(m.GetFinishBy())
+}
+
+func checkFinishBy(at *timestamppb.Timestamp) error {
+	if year := at.AsTime().Year(); at != nil && (year < firstYear || year > lastYear) {
 		return badField("finish_by", "must be in the years %d to %d", firstYear, lastYear)
 	}
 	return nil
@@ -51,29 +55,6 @@ func (j *CheckedJob) copyOptions(to *pb.Job) {
 	if m.GetRetries() > 0 && m.GetRetryDelay() == nil {
 		to.RetryDelay = durationpb.New(DefaultRetryDelay)
 	}
-}
-
-// NewerField returns the name of a field of a request that a scheduler of 0.3.0 would ignore, or nothing. Of the spec it looks only at the outputs.
-func NewerField(m *pb.SubmitJobRequest) string {
-	switch {
-	case m.GetFirstIndex() != 0:
-		return "first_index"
-	case m.GetMaxRunning() != 0:
-		return "max_running"
-	case m.GetRetryDelay().AsDuration() != 0:
-		return "retry_delay"
-	case m.GetMaxMemoryBytes() != 0:
-		return "max_memory_bytes"
-	case len(m.GetAfterAny()) > 0:
-		return "after_any"
-	case m.GetTogether():
-		return "together"
-	case m.GetFinishBy() != nil:
-		return "finish_by"
-	case slices.ContainsFunc(m.GetSpec().GetOutputs(), func(name string) bool { return strings.Contains(name, indexMark) }):
-		return "spec.outputs"
-	}
-	return ""
 }
 
 // keyedPart encodes what a repeat with the same key must match. A deadline that was typed as a duration differs each time.

@@ -35,6 +35,7 @@ type job struct {
 	group    *group    // Nil unless its tasks start together.
 	load     *workload
 	due      placement.Due // Only [Core.setDue] changes it.
+	learned  learned       // See learnedOf.
 
 	cancelledWhole bool // By [Core.CancelJob] of this Core.
 	cancelFound    bool // The ledger shows that it was cancelled as a whole. It may end before that is repeated.
@@ -45,13 +46,13 @@ type jobs struct {
 	open       map[TaskID]*job
 	dependents map[TaskID][]*job // By the open job that they wait for. Some may be final.
 	verdicts   []verdict         // Oldest first.
-	changed    []*job
-	busy       []*job // Oldest first. Some may have no chore left.
-	missing    int    // The tasks that their chores are yet to add.
-	reviving   []*job // In the order of their turns. Some may be done.
-	reranking  []rerank
-	limited    []*job // Those that have slots, by id.
-	unfilled   []*slots
+	holdings
+	changed   []*job
+	busy      []*job // Oldest first. Some may have no chore left.
+	reviving  []*job // In the order of their turns. Some may be done.
+	reranking []rerank
+	limited   []*job // Those that have slots, by id.
+	unfilled  []*slots
 }
 
 // partSize is never zero, which is how a task shows that it has no part.
@@ -74,7 +75,7 @@ func (c *Core) openJob(row *pb.JobRow) *job {
 	c.open[j.ID] = j
 	c.withdrawVerdict(j.ID)
 	c.reviewDue(j)
-	c.counts.SpecBytes += grant.Bytes(row.GetSpecBytes())
+	c.occupy(j.team, 0, grant.Bytes(row.GetSpecBytes()))
 	for _, other := range m.GetAfter() {
 		c.await(j, TaskID(other))
 	}
@@ -90,7 +91,7 @@ func (c *Core) closeJob(j *job) {
 	c.setDue(j, 0)
 	c.rememberRuns(j)
 	c.dropJobSpec(j)
-	c.counts.SpecBytes -= grant.Bytes(j.row.GetSpecBytes())
+	c.occupy(j.team, 0, -grant.Bytes(j.row.GetSpecBytes()))
 	c.decide(j.ID, j.row.GetJob().GetSucceeded() == j.row.GetJob().GetTasks())
 }
 
@@ -245,7 +246,9 @@ func (c *Core) ReplayJobs(rows ...*pb.JobRow) {
 				c.await(j, TaskID(other))
 			}
 		}
-		j.row = row
+		before := j.row.GetJob()
+		j.row, j.learned = row, learned{}
+		c.followTerms(j, before)
 		if row.GetJob().GetCancelledBy() != 0 {
 			c.setDue(j, 0)
 		}

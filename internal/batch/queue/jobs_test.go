@@ -11,7 +11,6 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/batch/placement"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	v1 "sublet.example/sublet/proto/sublet/v1"
@@ -19,7 +18,7 @@ import (
 
 func (w *world) submitJob(m *pb.Job) TaskID {
 	spec := queuetest.JobSpec()(0)
-	w.SubmitJob(w.now, &pb.JobRow{Job: m}, placement.ShapeOf(spec), nil)
+	w.SubmitJob(w.now, &pb.JobRow{Job: m}, spec, nil)
 	for i := range uint64(m.GetTasks()) {
 		w.specs[TaskID(m.GetId()+i)] = spec
 	}

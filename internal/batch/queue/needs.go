@@ -11,24 +11,21 @@ type Needs struct {
 	Team    string // As the submission names it. Empty means its owner's.
 	Chunks  []container.Chunk
 	Secrets []container.SecretRef
-	// Archives means that an input or an output is one.
-	Archives bool
 	// Clash is a variable that is set both plainly and from a secret.
 	Clash string
 }
 
 // Any reports whether there is anything to check.
-func (n *Needs) Any() bool { return n.Archives || len(n.Chunks)+len(n.Secrets) > 0 }
+func (n *Needs) Any() bool { return len(n.Chunks)+len(n.Secrets) > 0 }
 
 // NeedsOf returns the needs of single tasks.
 func NeedsOf(tasks []Submission) (n Needs) {
 	for _, task := range tasks {
 		spec := task.Spec
 		n.Secrets = append(n.Secrets, spec.Secrets...)
-		n.Archives = n.Archives || spec.PackOutputs
 		n.noteClash(spec.Secrets, spec.Env)
 		for _, f := range spec.Files {
-			n.Chunks, n.Archives = append(n.Chunks, f.Chunks...), n.Archives || f.Archive
+			n.Chunks = append(n.Chunks, f.Chunks...)
 		}
 	}
 	return n
@@ -41,7 +38,6 @@ func NeedsOfJob(m *pb.SubmitJobRequest) Needs {
 	for _, task := range m.GetTasks() {
 		n.noteClash(n.Secrets, task.GetEnv())
 		for _, f := range task.GetFiles() {
-			n.Archives = n.Archives || f.GetArchive()
 			for _, chunk := range f.GetChunks() {
 				n.Chunks = append(n.Chunks, container.Chunk(chunk))
 			}

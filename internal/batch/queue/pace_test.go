@@ -10,7 +10,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/batch/placement"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -102,7 +101,7 @@ func TestTasksThatWereCancelledWithNoSessionEndInBoundedChanges(t *testing.T) {
 	const tasks = 3 * int(fullChange/rowWeight)
 	w := newWorld(t, 1)
 	row := &pb.JobRow{Job: &pb.Job{Tasks: uint32(tasks)}}
-	for w.SubmitJob(w.now, row, placement.ShapeOf(queuetest.JobSpec()(0)), nil); w.Busy(1); {
+	for w.SubmitJob(w.now, row, queuetest.JobSpec()(0), nil); w.Busy(1); {
 		w.save()
 	}
 	w.save()

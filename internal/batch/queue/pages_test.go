@@ -33,7 +33,7 @@ func TestTasksLikeOneThatNoNodeCanHoldAreTriedOneAtATimeAndSayWhy(t *testing.T) 
 	told := 0
 	for _, id := range ids {
 		reason, detail := w.Explain(w.now, id)
-		told += oneIf(reason == pb.WaitReason_WAIT_REASON_FITS_NO_NODE && strings.HasSuffix(detail, "too slow"))
+		told += oneIf(reason == pb.WaitReason_WAIT_REASON_FITS_NO_NODE && strings.HasSuffix(detail, "too slow") && strings.Contains(detail, "needed and requested no more than about 853Mi"))
 	}
 	if kills < 2 || kills > 3 || told != len(ids)-kills {
 		t.Errorf("%d were killed in a minute, and %d say that they wait for that", kills, told)
@@ -86,4 +86,74 @@ func (w *world) killForPages(cause container.Cause, need grant.Bytes) {
 	w.end(w.running()[0], container.ReclaimedMemory, 137)
 	end := &w.ends[len(w.ends)-1].End
 	end.Cause, end.SmallPages = cause, need
+}
+
+func TestAProgramWaitsUnstartedWhileNoNodeCouldHoldWhatItsLastTasksDid(t *testing.T) {
+	w := newWorld(t, 0)
+	w.settle()
+	roomy, packed := grant.PageRoom{Small: 2 * grant.GiB, Huge: 8 * grant.GiB}, grant.PageRoom{Small: 640 * grant.MiB, Huge: 4 * grant.GiB}
+	w.showRoom(1, roomy, roomy)
+	for range 4 {
+		w.submit(queuetest.JobSpec()(0))
+		w.settleFor(time.Second)
+		w.end(w.running()[0], container.Exited, 0)
+		w.ends[len(w.ends)-1].End.SmallPages = 900 * grant.MiB
+	}
+	w.settleFor(time.Second)
+	w.showRoom(2, packed, packed)
+	w.settleFor(3 * time.Second)
+	id := w.submit(queuetest.JobSpec()(0))
+	w.settleFor(time.Minute)
+	if reason, detail := w.Explain(w.now, id); reason != pb.WaitReason_WAIT_REASON_FITS_NO_NODE {
+		t.Fatalf("it is %v: %v, %s", w.task(id).State, reason, detail)
+	}
+	w.showRoom(3, roomy, roomy)
+	if w.settleFor(2 * lookAgain); w.task(id).State != Running {
+		t.Error("it did not start once a node could hold it")
+	}
+}
+
+func TestAProgramThatUsesLessThanItRequestsIsNotHeldForItsOwnSuccesses(t *testing.T) {
+	roomy, packed := grant.PageRoom{Small: 2 * grant.GiB, Huge: 8 * grant.GiB}, grant.PageRoom{Small: 320 * grant.MiB, Huge: 768 * grant.MiB}
+	for name, c := range map[string]struct {
+		small grant.Bytes
+		first grant.PageRoom
+	}{"few pages": {0, packed}, "few pages, and the room shrinks": {0, roomy}, "some small pages": {256 * grant.MiB, packed}} {
+		w := newWorld(t, 0)
+		w.settle()
+		w.showRoom(1, c.first, c.first)
+		for i := range 20 {
+			if w.settleFor(time.Second); i == 14 {
+				w.showRoom(2, packed, packed)
+				w.settleFor(3 * time.Second)
+			}
+			id := w.submit(queuetest.JobSpec()(0))
+			if w.settleFor(time.Second); w.task(id).State != Running {
+				_, detail := w.Explain(w.now, id)
+				t.Errorf("%s: after %d successes, the next waits: %s", name, i, detail)
+				break
+			}
+			w.end(w.running()[0], container.Exited, 0)
+			w.ends[len(w.ends)-1].End.SmallPages = c.small
+		}
+	}
+}
+
+func TestAnEmptyNodeTriesATaskOnceMoreUnlessItsKillBlamedItsProgram(t *testing.T) {
+	for cause, want := range map[container.Cause]State{container.CauseSlowToFree: Running, container.CauseStaysSmall: Queued} {
+		w := newWorld(t, 0)
+		w.settle()
+		packed := grant.PageRoom{Small: 640 * grant.MiB, Huge: 4 * grant.GiB}
+		w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Total: w.total, Grants: []grant.Grant{{
+			Node: "roomy but busy", Version: grant.Version{Cluster: w.cluster, Epoch: 3, Counter: 1}, Target: queuetest.Cores(1),
+			Outlook: grant.Outlook{SmallPages: 2 * grant.GiB, HugePages: 8 * grant.GiB, Room: grant.PageRoom{Small: grant.MiB, Huge: grant.MiB}},
+		}}})
+		w.showRoom(1, packed, packed)
+		id := w.submit(queuetest.JobSpec()(0))
+		w.settleFor(time.Second)
+		w.killForPages(cause, 900*grant.MiB)
+		if w.settleFor(30 * time.Second); w.task(id).State != want {
+			t.Errorf("after a kill as %v it is %v", cause, w.task(id).State)
+		}
+	}
 }

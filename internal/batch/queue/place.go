@@ -33,7 +33,7 @@ func (c *Core) place(now mono.Time, s *session.Core, left int) int {
 			c.enqueue(t, c.placer.PutBack)
 			c.makeWay(now, t)
 			return 0
-		case c.divertForPages(now, t, node):
+		case c.divertIfLate(t, node), c.divertForPages(now, t, node):
 			c.giveBack(now, t, node)
 		case c.specOf(t) == nil:
 			c.pick(t, index)
@@ -58,6 +58,14 @@ func (c *Core) giveBack(now mono.Time, t *task, node *session.Node) {
 func (c *Core) start(now mono.Time, t *task, node *session.Node) {
 	t.try()
 	spec := c.specToRun(t)
+	if t.deadline == 0 && c.specOf(t).Deadline > 0 {
+		t.deadline = secondsOf(c.specOf(t).Deadline)
+		t.job.load.deadline = t.deadline
+	}
+	if c.divertIfLate(t, node) {
+		c.giveBack(now, t, node)
+		return
+	}
 	if node = c.nodeFor(now, t, spec, node); node == nil {
 		return
 	}
@@ -73,6 +81,8 @@ func (c *Core) ask(now mono.Time, t *task, spec *container.Spec, node *session.N
 	t.checkpoint.used = spec.Checkpoint != ""
 	c.id = markAllRetries(t, AppendContainerID(c.id[:0], c.queue, t.id, c.word, t.requests))
 	t.Container, t.Node, t.nodeIndex, t.askedAt = container.ID(c.id), node.Grant.Node, node.Index, now
+	t.passed = c.placer.Claimed(node.Index)
+	t.moveTo(c.homeOn(node))
 	c.setPhase(t, starting)
 	allocate := c.session.Allocate
 	if t.id >= c.firstOwn {

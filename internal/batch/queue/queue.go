@@ -2,7 +2,6 @@ package queue
 
 import (
 	"errors"
-	"fmt"
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
@@ -11,7 +10,7 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// The bounds of a queue.
+// The bounds of a queue. See [Core.Fits] for its reserve beyond the first two.
 const (
 	MaxTasks     = 4 << 20       // Unfinished tasks, besides those that run. A pool of 250,000 nodes runs more than this.
 	MaxSpecBytes = 4 * grant.GiB // Their specs together.
@@ -44,6 +43,7 @@ type Counts struct {
 // Counts returns the present counts.
 func (c *Core) Counts() Counts {
 	counts := c.counts
+	counts.SpecBytes = c.heldByAll.specs
 	counts.BackingOff, counts.InLine = c.inPhase[backingOff], c.inPhase[ready]
 	for p := held; p < phases; p++ {
 		if p != backingOff {
@@ -51,15 +51,6 @@ func (c *Core) Counts() Counts {
 		}
 	}
 	return counts
-}
-
-// Fits returns ErrFull unless the queue has room for more tasks, whose specs have this size in all.
-func (c *Core) Fits(tasks int, size grant.Bytes) error {
-	waiting := c.tasks.len() - c.inPhase[starting] - c.inPhase[running]
-	if waiting+c.missing+tasks > MaxTasks || c.counts.SpecBytes+size > MaxSpecBytes {
-		return fmt.Errorf("%w: it holds at most %d unfinished tasks besides those that run, with %v of specs", ErrFull, MaxTasks, MaxSpecBytes)
-	}
-	return nil
 }
 
 // SkipTo makes the ids of new tasks at least this. Without it they count from 1, and only the store keeps them apart.
@@ -80,6 +71,7 @@ func (c *Core) Submit(now mono.Time, owner string, tasks ...Submission) TaskID {
 	job := c.plainJob(Job{ID: c.next, Owner: owner, Team: c.teamOf(owner), Submitted: c.wall(now)})
 	for _, s := range tasks {
 		t := &task{id: c.next, job: job, shape: placement.ShapeOf(s.Spec), specSize: int32(sizeOf(s.Spec)), keyed: s.Key != ""}
+		t.deadline = secondsOf(s.Spec.Deadline)
 		t.shape.Team, t.keepsOutput = job.team, len(s.Spec.Outputs) > 0 || !s.DiscardOutput
 		c.next++
 		c.add(t)
@@ -155,10 +147,11 @@ func (c *Core) Get(id TaskID) (Task, bool) {
 
 func (c *Core) admit(t *task) {
 	c.tasks.add(t.id, t)
-	t.job.load.shape = t.shape
+	t.shape.Priority = t.job.priority(t.shape.Priority)
+	t.job.load.shape, t.job.load.deadline = t.shape, t.deadline
 	c.setPhase(t, held)
 	c.counts.Unstarted++
-	c.counts.SpecBytes += grant.Bytes(t.specSize)
+	c.occupy(t.job.team, 0, grant.Bytes(t.specSize))
 }
 
 func (c *Core) markStarted(t *task) {
@@ -201,7 +194,7 @@ func (c *Core) remove(t *task) {
 	if t.tries == nil || !t.started {
 		c.counts.Unstarted--
 	}
-	c.counts.SpecBytes -= grant.Bytes(t.specSize)
+	c.occupy(t.job.team, 0, -grant.Bytes(t.specSize))
 	c.tasks.remove(t.id)
 	delete(c.cancelling, t.id)
 	c.stopStray(t.id, t.stopReason())

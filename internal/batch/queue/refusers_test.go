@@ -122,14 +122,14 @@ func TestEachOfThousandsOfRefusedTasksRunsOnANodeThatAllowsIt(t *testing.T) {
 	w := newWorld(t, 32)
 	w.refuse = container.NotAllowed
 	w.settle()
-	w.lend("willing", 2, 0, false)
+	w.lend("willing", 2, 0)
 	const tasks = 2000
 	spec := queuetest.JobSpec()
 	for i := range tasks {
 		w.submit(spec(i))
 	}
 	w.settle()
-	w.lend("willing", 3, tasks, false)
+	w.lend("willing", 3, tasks)
 	if w.settleFor(10 * time.Second); len(w.running()) != tasks {
 		t.Errorf("%d run: %+v", len(w.running()), w.Counts())
 	}

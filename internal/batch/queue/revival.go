@@ -301,12 +301,15 @@ func (c *Core) reviveTask(now mono.Time, j *job, final *Task) {
 	} else {
 		j.row.Job.Cancelled--
 	}
-	t := &task{id: final.ID, job: j, shape: final.Shape, specSize: final.SpecSize}
+	t := &task{id: final.ID, job: j, shape: final.Shape, deadline: final.Deadline, specSize: final.SpecSize}
 	t.shape.Team, t.shape.Request.Memory = j.team, max(t.shape.Request.Memory, grant.Bytes(j.row.GetRevival().GetMemoryBytes()))
 	c.admit(t)
 	if final.Last != "" || final.requests > 0 {
 		t.tries = &tries{Attempts: final.Attempts, requests: final.requests}
 		t.Retries, t.Node = 0, ""
+		if t.endedUnexplained() {
+			t.End.Detail = ""
+		}
 	}
 	if final.Last != "" {
 		c.markStarted(t)

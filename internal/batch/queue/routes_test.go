@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/batch/placement"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -126,7 +125,7 @@ func runAllRoutes(t *testing.T, random *rand.Rand, withLarge bool) {
 				m.After = slices.Compact([]uint64{uint64(pickJob()), uint64(pickJob())})
 			}
 			waits := slices.Clone(m.GetAfter())
-			w.SubmitJob(w.now, &pb.JobRow{Job: m, Spec: must(EncodeSpec(spec))}, placement.ShapeOf(spec), nil)
+			w.SubmitJob(w.now, &pb.JobRow{Job: m, Spec: must(EncodeSpec(spec))}, spec, nil)
 			for i := range uint64(m.GetTasks()) {
 				w.specs[TaskID(m.GetId()+i)], after[TaskID(m.GetId()+i)] = spec, waits
 			}
@@ -181,7 +180,7 @@ func TestARestartDuringALargeCancelStopsTheJobsContainersAndStartsNone(t *testin
 	for _, cancelsAgain := range []bool{false, true} {
 		w := newStoredWorld(t, 2)
 		row := &pb.JobRow{Job: &pb.Job{Tasks: largeJob}, Spec: must(EncodeSpec(queuetest.JobSpec()(0)))}
-		w.SubmitJob(w.now, row, placement.ShapeOf(queuetest.JobSpec()(0)), nil)
+		w.SubmitJob(w.now, row, queuetest.JobSpec()(0), nil)
 		job := TaskID(row.GetJob().GetId())
 		w.specs[job], w.specs[job+1] = queuetest.JobSpec()(0), queuetest.JobSpec()(0)
 		w.settle()

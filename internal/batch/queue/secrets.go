@@ -56,6 +56,11 @@ func (c *Core) Secrets(team string) []*pb.Secret {
 	return apipb.Each(slices.Sorted(maps.Keys(c.secrets[team])), func(name string) *pb.Secret { return c.secrets[team][name].GetSecret() })
 }
 
+// HasSecrets reports whether any team has one.
+func (c *Core) HasSecrets() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(c.secrets)), func(team map[string]*pb.SecretRow) bool { return len(team) > 0 })
+}
+
 // CheckSecrets fails if a task of a team could not be given one of some secrets now.
 func (c *Core) CheckSecrets(team string, refs []container.SecretRef) error {
 	for _, ref := range refs {

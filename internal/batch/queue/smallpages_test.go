@@ -90,3 +90,13 @@ func TestATaskThatNoNodeCanHoldIsTriedAgainAfterHours(t *testing.T) {
 	w.settleFor(2 * lookAgain)
 	w.want(id, Running, container.SmallPagesTrustedAfter)
 }
+
+func TestATaskWhoseProgramFitsNoNodeIsNotTriedAgainOnATimerAndSaysWhatWouldHelp(t *testing.T) {
+	w, id := killedFor(t, 1, container.CauseStaysSmall)
+	w.tasks.get(id).unheldAt = w.now.Add(-2 * retry.SmallPagesLife)
+	w.settleFor(2 * lookAgain)
+	w.want(id, Queued, 1)
+	if _, detail := w.Explain(w.now, id); !strings.Contains(detail, "needed and requested no more than about 853Mi") {
+		t.Error(detail)
+	}
+}

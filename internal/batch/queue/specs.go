@@ -84,7 +84,7 @@ func (c *Core) specToRun(t *task) *container.Spec {
 	if len(spec.Secrets) > 0 && c.mayActFor(t.job.Owner, t.job.teamName()) { // A node fails the start of a spec that still names a secret.
 		spec = markSecretFiles(c.secrets.resolve(t.job.teamName(), spec), len(spec.Files))
 	}
-	priority := c.allowed(t.job.Owner, t.job.teamName(), spec.Priority)
+	priority := c.allowed(t.job.Owner, t.job.teamName(), t.job.priority(spec.Priority))
 	team := SpecTeam(t.job.teamName())
 	if !resumes(spec) && !t.job.Listed && priority == spec.Priority && team == spec.Team && t.startsHuge(spec) == spec.HugePages {
 		return spec
@@ -97,6 +97,9 @@ func (c *Core) specToRun(t *task) *container.Spec {
 	if t.job.Listed {
 		own.Place = container.Place{Job: uint64(t.job.ID), Index: t.index(), Count: t.job.row.GetJob().GetTasks()}
 		own.Outputs, own.Request = OutputsOfTask(t.job.ID, spec.Outputs, t.index()), t.shape.Request
+		if changed := t.job.row.GetJob().GetDeadline(); changed != nil {
+			own.Deadline = changed.AsDuration()
+		}
 	}
 	return &own
 }

@@ -34,7 +34,7 @@ func TestATaskGetsItsTeamsSecretsOnlyWhileItsSubmitterIsInTheTeam(t *testing.T) 
 			w.SetTeams(&pb.Teams{PolicyVersion: version, Teams: []*v1.Team{{Name: team, Members: []string{"alice"}, Weight: 1}}})
 		}
 		w.settle()
-		w.lend("n", 2, 1, false)
+		w.lend("n", 2, 1)
 		join("ads", 1)
 		must(w.SetSecret(&pb.SecretRow{Secret: &pb.Secret{Team: "ads", Name: "key"}, Value: []byte("hunter2")}))
 		spec.Secrets = []container.SecretRef{{Name: "key", Env: "KEY"}}

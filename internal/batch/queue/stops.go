@@ -2,15 +2,16 @@ package queue
 
 import (
 	"slices"
-	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/mono"
 )
 
 // The ledger keeps the reason of each stop, so a queue that lacks a cancel learns of it there, and takes no stop of its
-// own for one. A stop with no reason is read as 0.4.0 reads it: as a restart in a group, and as a cancel elsewhere.
-// But see heedWholeStop.
+// own for one. A stop with no reason, as up to 0.4.0, counts as a cancel, which a retry of the job undoes.
+
+// unexplainedStop is the detail of such an end in a group. It is stored, and so tells the next leader too.
+const unexplainedStop = "a release before 0.5.0 stopped it, and did not record whether for a cancel or a restart. 'sublet job retry' runs it again"
 
 type stop struct {
 	id  container.ID
@@ -59,28 +60,27 @@ func (c *Core) heedCancel(t *task, r *container.Record) {
 	}
 }
 
-// heedWholeStop takes each end that has yet to count, and cancels a group whose members were all stopped together with no reason.
-// That was no restart: a restart is for a member that lacks a container, and the next one follows another kind of end, or mendWithin.
-// A step is left out, since a restored queue stops the whole of one that is early.
-func (c *Core) heedWholeStop(now mono.Time, t *task, e ending) {
+// heedUnexplainedStop takes an end that has just become its task's last.
+func (c *Core) heedUnexplainedStop(t *task, e ending) {
 	g := t.job.group
-	if g == nil {
-		return
+	if g != nil && g.state != stopping && e.End.Reason == container.Stopped && e.StopReason == 0 && !e.ranAgain && !t.cancelling {
+		t.End.Detail, g.unexplained = unexplainedStop, true
+		c.touchGroup(g)
 	}
-	if e.End.Reason != container.Stopped || e.StopReason != 0 || e.EndedAt == 0 || e.ranAgain || t.cancelling || len(t.job.row.GetAwaited()) > 0 {
-		g.stopped = nil
-		return
-	}
-	endedAt := time.Unix(e.EndedAt, 0)
-	if g.stopped == nil || endedAt.Sub(g.stoppedAt).Abs() >= mendWithin/2 { // The rest allows for the ledger's clock.
-		g.stopped, g.stoppedAt = map[TaskID]bool{}, endedAt
-	}
-	if g.stopped[t.id] = true; len(g.stopped) < int(t.job.row.GetJob().GetTasks()) {
-		return
-	}
-	g.stopped, t.dismissed = nil, true
-	c.markCancelling(t)
-	c.eachTaskOf(t.job, func(member *task) { c.Cancel(now, member.id) })
+}
+
+func (t *task) endedUnexplained() bool { return t.tries != nil && t.End.Detail == unexplainedStop }
+
+// cancelUnexplained waits for a group's turn, when all of its ends have counted. A member that had no container left no
+// record of its cancel, so it goes too, unless a peer that runs on shows that not all were stopped.
+func (c *Core) cancelUnexplained(now mono.Time, g *group) {
+	g.unexplained = false
+	all := g.withContainer() == 0
+	c.eachTaskOf(g.job, func(t *task) {
+		if t.phase.queued() && (all || t.endedUnexplained()) {
+			c.Cancel(now, t.id)
+		}
+	})
 }
 
 func (c *Core) heedJobCancel(j *job) {

@@ -184,7 +184,7 @@ func TestARetryOutlastsTheStopOfAContainerThatARestoredQueueLacks(t *testing.T) 
 	w.wantRunning(job)
 }
 
-func TestAStopWithNoReasonRestartsAGroupAndCancelsAnyOtherTask(t *testing.T) {
+func TestAStopWithNoReasonCountsAsACancelUntilARetry(t *testing.T) {
 	w := newStoredWorld(t, 3)
 	w.keepsNoReasons = true
 	group, other := w.array(2, together), w.array(1, nil)
@@ -196,6 +196,9 @@ func TestAStopWithNoReasonRestartsAGroupAndCancelsAnyOtherTask(t *testing.T) {
 	w.settleFor(3 * mendWithin)
 	w.wantRunning()
 	restore()
+	w.settleFor(mendWithin)
+	w.wantState(Cancelled, group, group+1, other)
+	must(0, w.retry(group))
 	w.settleFor(mendWithin)
 	w.wantRunning(group, group+1)
 	w.wantState(Cancelled, other)

@@ -70,6 +70,7 @@ type Task struct {
 	Job        Job
 	Key        string // Optional. A Core does not know it.
 	Shape      placement.Shape
+	Deadline   Seconds // As it was submitted.
 	State      State
 	Cancelling bool
 	Attempts
@@ -117,13 +118,14 @@ type task struct {
 	job      *job
 	*tries   // Nil until a node is chosen for it.
 	specSize int32
+	deadline Seconds
 	phase    phase // Only [Core.setPhase] changes it.
 	// cancelling means that it ends as soon as it is known to have no container. It goes with any phase but ready and backingOff.
-	cancelling  bool
-	dismissed   bool        // See [Core.Cancel].
-	level       grant.Level // What its spec needs of a node. It is learned when an older node is first offered.
-	keyed       bool
-	keepsOutput bool // Its output is to be kept.
+	cancelling   bool
+	dismissed    bool // See [Core.Cancel].
+	keyed        bool
+	keepsOutput  bool // Its output is to be kept.
+	late, parked bool // See windows.
 }
 
 // tries is a task's Attempts, and what only this Core knows of them.
@@ -139,6 +141,8 @@ type tries struct {
 	requests     uint32       // Made by this Core.
 	refusers     *refusers    // The nodes that don't allow its image or user, unless its job has them.
 	startUnsaved bool         // See starts.
+	home         *residents   // Nil unless it is starting or running.
+	passed       bool         // Its node was kept for another task when it was asked.
 	started      bool         // Some container of it was acknowledged.
 }
 
@@ -157,6 +161,7 @@ func (t *task) try() {
 
 func (t *task) view() Task {
 	v := Task{ID: t.id, Job: t.job.Job, Shape: t.shape, State: t.phase.state(), Cancelling: t.cancelling, SpecSize: t.specSize, Keyed: t.keyed}
+	v.Deadline = t.deadline
 	v.KeepsOutput, v.collecting, v.dismissed = t.keepsOutput, t.phase == collecting, t.dismissed
 	v.Shape.Team = 0 // The number means nothing to another Core.
 	if t.tries != nil {

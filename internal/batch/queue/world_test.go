@@ -37,6 +37,8 @@ type world struct {
 	sessions   uint64
 	target     grant.Resources
 	total      grant.Total
+	windows    []grant.Window
+	noCapacity bool                 // As from a broker of 0.5.0.
 	disallowed container.Disallowed // Goes with refuse.
 	refuse     container.Refusal
 	records    map[container.ID]*container.Record
@@ -147,7 +149,7 @@ func (w *world) hear() {
 		w.link.Opened(w.now, w.opening, w.opened)
 	}
 	version := grant.Version{Cluster: w.cluster, Epoch: 1, Counter: 1}
-	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Total: w.total, Grants: []grant.Grant{{Node: "n", Version: version, Target: w.target, Amount: w.target}}})
+	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Total: w.total, Calendar: &api.Calendar{Windows: w.windows}, Grants: []grant.Grant{{Node: "n", Capacity: queuetest.Cores(100 * oneIf(!w.noCapacity)), Version: version, Target: w.target, Amount: w.target, Level: grant.CurrentLevel}}})
 	w.link.Answers(w.now, w.line, w.answers)
 	w.link.Stopped(w.stop)
 	w.link.Ends(w.now, w.follow, &api.Ends{Records: w.ends[w.followed:], Cursor: w.head()})

@@ -12,6 +12,7 @@ var outlookSpans = [3]time.Duration{time.Minute, 10 * time.Minute, time.Hour}
 type span struct {
 	from, until time.Time
 	limit       limit
+	name        string
 }
 
 func (s *span) covers(t time.Time) bool { return !t.Before(s.from) && t.Before(s.until) }
@@ -22,17 +23,18 @@ type weekly struct {
 	from, until int     // Minutes since that day's midnight. Invariant: from < until <= from + a day.
 	zone        *time.Location
 	limit       limit
+	name        string
 }
 
-// around appends the occurrences that can touch the day before t or the day after.
-func (w *weekly) around(t time.Time, spans []span) []span {
+// within appends the occurrences that can touch the day before t, or some days after.
+func (w *weekly) within(t time.Time, days int, spans []span) []span {
 	year, month, today := t.In(w.zone).Date()
-	for day := today - 2; day <= today+1; day++ {
+	for day := today - 2; day <= today+days; day++ {
 		if w.days[time.Date(year, month, day, 0, 0, 0, 0, time.UTC).Weekday()] {
 			at := func(minute int) time.Time {
 				return onClocks(time.Date(year, month, day, 0, minute, 0, 0, time.UTC), w.zone)
 			}
-			spans = append(spans, span{at(w.from), at(w.until), w.limit})
+			spans = append(spans, span{at(w.from), at(w.until), w.limit, w.name})
 		}
 	}
 	return spans
@@ -58,7 +60,7 @@ func onClocks(reading time.Time, zone *time.Location) time.Time {
 func (p *Pool) Rules(since Onset, at time.Time) Rules {
 	var windows []span
 	for i := range p.calendar {
-		windows = p.calendar[i].around(at, windows)
+		windows = p.calendar[i].within(at, 1, windows)
 	}
 	r, changed := p.standing, since.Cap
 	r.now, r.timed = p.limitAt(windows, at)

@@ -9,6 +9,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/service"
 )
 
 // Bounds on a Document.
@@ -27,6 +28,7 @@ func (d *Document) Check() (*Policy, error) {
 	root := field{err: &failure}
 	root.key("format").check(d.Format == 0 || d.Format == Format, "this release reads only format %d", Format)
 	p := &Policy{pools: d.checkPools(root.key("pools")), nodes: d.checkNodes(root.key("nodes"))}
+	p.services = d.checkServices(root.key("services"))
 	if failure != nil {
 		return nil, failure
 	}
@@ -59,8 +61,8 @@ func (d *Document) checkPools(f field) []*Pool {
 }
 
 // checkSharing overcommits unless the pool says otherwise. No container waits under no_squeeze, so that says so too.
-func checkSharing(f field, d *PoolDoc) grant.Sharing {
-	overcommit, surge := !d.NoSqueeze, checkSurge(f.key("worst_surge"), d.WorstSurge)
+func checkSharing(f field, d *PoolDoc, surge grant.Surge) grant.Sharing {
+	overcommit := !d.NoSqueeze
 	if d.Overcommit != nil {
 		overcommit = *d.Overcommit
 	}
@@ -69,18 +71,21 @@ func checkSharing(f field, d *PoolDoc) grant.Sharing {
 		return grant.Sharing{Surge: surge}
 	}
 	f.key("overcommit").check(!d.NoSqueeze, "can't go with no_squeeze, under which no container waits")
-	return grant.Sharing{Surge: surge, Patience: f.key("patience").duration(d.Patience, grant.DefaultPatience, grant.MinPatience, grant.MaxPatience)}
+	patience := f.key("patience").duration(d.Patience, grant.DefaultPatience, grant.MinPatience, grant.MaxPatience)
+	return grant.Sharing{Surge: surge, Patience: patience, Growing: d.Patience == ""}
 }
 
 func checkPool(f field, d *PoolDoc, stopAll bool) *Pool {
+	surge := checkSurge(f, d.WorstSurge)
 	p := &Pool{
-		Name:  f.key("name").name(d.Name, poolName, "up to 63 letters, digits, dots, dashes and underscores"),
-		match: maps.Clone(d.Match),
-		teams: checkTeams(f.key("teams"), d.Teams),
-		grace: f.key("grace").duration(d.Grace, time.Minute, 0, 24*time.Hour),
+		Name:   f.key("name").name(d.Name, poolName, "up to 63 letters, digits, dots, dashes and underscores"),
+		match:  maps.Clone(d.Match),
+		learns: surge.Kind == service.Learned,
+		teams:  checkTeams(f.key("teams"), d.Teams),
+		grace:  f.key("grace").duration(d.Grace, time.Minute, 0, 24*time.Hour),
 		standing: Rules{
 			Lease: checkLease(f.key("lease"), d.Lease), standing: f.limit(noLimit, d.Cap, d.Reserve),
-			Total: f.key("total").total(d.Total), NoSqueeze: d.NoSqueeze, Sharing: checkSharing(f, d), Cordon: d.Cordon, Stop: d.Stop || stopAll,
+			Total: f.key("total").total(d.Total), NoSqueeze: d.NoSqueeze, Sharing: checkSharing(f, d, surge.Surge), Cordon: d.Cordon, Stop: d.Stop || stopAll,
 		},
 	}
 	if g, f := d.Regrowth, f.key("regrowth"); g != nil {
@@ -134,7 +139,7 @@ var dayNames = []string{"sun", "mon", "tue", "wed", "thu", "fri", "sat"}
 func checkWindow(f field, d *WindowDoc) weekly {
 	w := weekly{
 		from: f.key("from").minute(d.From, minutesInDay-1), until: f.key("until").minute(d.Until, minutesInDay),
-		zone: f.key("zone").zone(d.Zone), limit: f.limit(noLimit, d.Cap, d.Reserve),
+		zone: f.key("zone").zone(d.Zone), limit: f.limit(noLimit, d.Cap, d.Reserve), name: shortName(d.Name),
 	}
 	f.check(d.Cap != AmountDoc{} || d.Reserve != AmountDoc{}, "needs a cap or a reserve")
 	if w.until <= w.from {
@@ -151,7 +156,7 @@ func checkWindow(f field, d *WindowDoc) weekly {
 }
 
 func checkOverride(f field, d *OverrideDoc, p *Pool) span {
-	s := span{until: f.key("until").instant(d.Until), limit: f.limit(p.standing.standing, d.Cap, d.Reserve)}
+	s := span{until: f.key("until").instant(d.Until), limit: f.limit(p.standing.standing, d.Cap, d.Reserve), name: shortName(d.Name)}
 	if d.From != "" {
 		s.from = f.key("from").instant(d.From)
 	}

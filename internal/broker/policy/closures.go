@@ -10,12 +10,16 @@ import (
 
 // With returns p together with the closures that commands have set.
 func (p *Policy) With(closures []ledger.Closure) *Policy {
-	next := &Policy{nodes: make(map[string]NodeRule, len(p.nodes)+len(closures))}
+	next := &Policy{nodes: make(map[string]NodeRule, len(p.nodes)+len(closures)), services: p.services, pauses: map[string]int64{}}
 	maps.Copy(next.nodes, p.nodes)
 	for _, pool := range p.pools {
 		next.pools = append(next.pools, new(*pool))
 	}
 	for _, c := range closures {
+		if c.Kind == ledger.ServicePause {
+			next.pauses[c.Name] = c.DrainBy
+			continue
+		}
 		if c.Kind == ledger.NodeCordon {
 			rule := NodeRule{Cordon: true, Reason: c.Reason, DrainBy: next.nodes[c.Name].DrainBy}
 			if c.DrainBy != 0 {
@@ -107,6 +111,8 @@ func Describe(c ledger.Closure) string {
 		return "the stop switch of pool " + c.Name
 	case c.Kind == ledger.PoolCordon:
 		return "the cordon of pool " + c.Name
+	case c.Kind == ledger.ServicePause:
+		return "the pause of service " + c.Name + " until " + time.Unix(c.DrainBy, 0).UTC().Format(time.RFC3339)
 	case c.DrainBy != 0:
 		return "the drain of " + c.Name
 	}

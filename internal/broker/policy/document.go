@@ -10,6 +10,8 @@ import (
 	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
+
+	"sublet.example/sublet/internal/service"
 )
 
 // MaxSource bounds a policy's YAML, in bytes.
@@ -21,10 +23,11 @@ const Format = 1
 // Document is a policy as it is written. Values stay text until Check, so that an edit keeps the operator's units.
 // An empty value was left out, and keeps its default.
 type Document struct {
-	Format int       `yaml:"format,omitempty"`
-	Stop   bool      `yaml:"stop,omitempty"`
-	Pools  []PoolDoc `yaml:"pools,omitempty"`
-	Nodes  []NodeDoc `yaml:"nodes,omitempty"`
+	Format   int          `yaml:"format,omitempty"`
+	Stop     bool         `yaml:"stop,omitempty"`
+	Pools    []PoolDoc    `yaml:"pools,omitempty"`
+	Nodes    []NodeDoc    `yaml:"nodes,omitempty"`
+	Services []ServiceDoc `yaml:"services,omitempty"`
 }
 
 // PoolDoc is one pool.
@@ -38,7 +41,7 @@ type PoolDoc struct {
 	Grace        string            `yaml:"grace,omitempty"`
 	Overcommit   *bool             `yaml:"overcommit,omitempty"`
 	Patience     string            `yaml:"patience,omitempty"`
-	WorstSurge   *SurgeDoc         `yaml:"worst_surge,omitempty,flow"`
+	WorstSurge   *service.SurgeDoc `yaml:"worst_surge,omitempty,flow"`
 	NoSqueeze    bool              `yaml:"no_squeeze,omitempty"`
 	Cordon       bool              `yaml:"cordon,omitempty"`
 	Stop         bool              `yaml:"stop,omitempty"`
@@ -143,6 +146,11 @@ func fill(v reflect.Value, n *yaml.Node, path string) error {
 	case kind == reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
 		return fill(v.Elem(), n, path)
+	case v.Type() == reflect.TypeFor[service.SurgeDoc]():
+		if n.Kind == yaml.ScalarNode {
+			return fill(v.FieldByName("Word"), n, path)
+		}
+		return fill(v.FieldByName("Figures"), n, path)
 	case kind == reflect.Struct || kind == reflect.Map:
 		if n.Kind != yaml.MappingNode {
 			return bad("must be a mapping")

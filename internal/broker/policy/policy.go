@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/service"
 )
 
 // DefaultPool takes every node that no other pool matches. It always exists.
@@ -18,6 +19,9 @@ const DefaultPool = "default"
 type Policy struct {
 	pools []*Pool // In order of matching. The last is DefaultPool.
 	nodes map[string]NodeRule
+
+	services map[string]service.Terms
+	pauses   map[string]int64 // When each ends, in Unix seconds.
 }
 
 // Pool is one pool's policy.
@@ -29,6 +33,7 @@ type Pool struct {
 	calendar  []weekly
 	overrides []span
 	teams     []Team
+	learns    bool
 	stoppedAt time.Time // When a command threw its stop switch, or the fleet's.
 }
 
@@ -105,6 +110,9 @@ func (p *Pool) Total() grant.Total { return p.standing.Total }
 
 // Sharing returns the terms on which the pool's nodes lend CPU.
 func (p *Pool) Sharing() grant.Sharing { return p.standing.Sharing }
+
+// Learns reports whether the worst surge of a service that gives none is learned.
+func (p *Pool) Learns() bool { return p.learns }
 
 // Timed reports whether the pool's Rules depend on the time.
 func (p *Pool) Timed() bool { return len(p.calendar)+len(p.overrides) > 0 }

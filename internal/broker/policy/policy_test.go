@@ -55,7 +55,7 @@ func TestNoPolicyLendsAllThatIsOffered(t *testing.T) {
 		r := pool.Rules(Onset{}, time.Time{})
 		ceiling, bound := r.Ceiling(NodeRule{}, capacity, offer)
 		_, _, due := r.Fit(NodeRule{}, capacity, capacity)
-		outlook := grant.Outlook{Minute: offer, TenMinutes: offer, Hour: offer}
+		outlook := grant.Outlook{Minute: offer, TenMinutes: offer, Hour: offer, SmallPages: 1, SweptPages: 2, HugePages: 3, Room: grant.PageRoom{Small: 4, Swept: 5, Huge: 6}}
 		equal(t, "pool", pool.Name, DefaultPool)
 		equal(t, "ceiling", ceiling, offer)
 		equal(t, "bound", bound, BoundNone)
@@ -235,12 +235,14 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
-func TestOnlyAPoolThatOvercommitsHasPatience(t *testing.T) {
-	for rules, want := range map[string]time.Duration{
-		"": 10 * time.Minute, "overcommit: true": 10 * time.Minute, "patience: 1h": time.Hour, "overcommit: false": 0, "no_squeeze: true": 0,
+func TestOnlyAPoolThatOvercommitsHasPatienceAndAStatedOneDoesNotGrow(t *testing.T) {
+	growing := grant.Sharing{Patience: 10 * time.Minute, Growing: true}
+	for rules, want := range map[string]grant.Sharing{
+		"": growing, "overcommit: true": growing, "patience: 10m": {Patience: 10 * time.Minute}, "patience: 1h": {Patience: time.Hour},
+		"overcommit: false": {}, "no_squeeze: true": {},
 	} {
 		r := parse(t, "pools: [{name: default, "+rules+"}]").PoolOf(nil).Rules(Onset{}, time.Time{})
-		equal(t, rules, r.Sharing.Patience, want)
+		equal(t, rules, r.Sharing, want)
 	}
 }
 

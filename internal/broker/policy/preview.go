@@ -13,6 +13,7 @@ type Node struct {
 	Labels                             map[string]string
 	Pools                              []string // As for [Pool.Admits].
 	Unproven                           bool     // As in [NodeRule], for as long as it stays in its pool.
+	Refused                            bool     // The policy lends nothing beside one of its services.
 	Capacity, Offer, Target, Allocated grant.Resources
 }
 
@@ -48,6 +49,9 @@ func (p *Policy) Preview(at time.Time, nodes iter.Seq[Node]) []Impact {
 	for n := range nodes {
 		i, rule := index[p.PoolOf(n.Labels)], p.Node(n.Name)
 		rule.Unproven = n.Unproven && n.Pool == impacts[i].Pool
+		if n.Refused {
+			rule.DrainBy = at
+		}
 		one := Impact{Nodes: 1, Before: n.Target}
 		one.After, _ = rules[i].Ceiling(rule, n.Capacity, n.Offer)
 		if !p.pools[i].Admits(n.Pools) {

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,8 +11,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/broker"
@@ -74,6 +71,9 @@ var rules = map[string]rule{
 	rpc.OperatorServiceGetNodeProcedure:          {onlookers, smallBody},
 	rpc.OperatorServiceListLiveUsageProcedure:    {readers, smallBody},
 	rpc.OperatorServiceGetHeatMapProcedure:       {onlookers, smallBody},
+	rpc.OperatorServiceListServicesProcedure:     {onlookers, smallBody},
+	rpc.OperatorServiceGetServiceProcedure:       {onlookers, smallBody},
+	rpc.OperatorServiceListSurgeRecordsProcedure: {onlookers, smallBody},
 	rpc.OperatorServiceGetPolicyProcedure:        {onlookers, smallBody},
 	rpc.OperatorServiceListPoliciesProcedure:     {onlookers, smallBody},
 	rpc.OperatorServiceListClosuresProcedure:     {onlookers, smallBody},
@@ -85,6 +85,8 @@ var rules = map[string]rule{
 	rpc.OperatorServiceDrainProcedure:            {operators, namesBody},
 	rpc.OperatorServiceUncordonProcedure:         {operators, namesBody},
 	rpc.OperatorServiceSetStopProcedure:          {operators, smallBody},
+	rpc.OperatorServicePauseServiceProcedure:     {operators, smallBody},
+	rpc.OperatorServiceResumeServiceProcedure:    {operators, smallBody},
 	rpc.OperatorServiceRevokeProcedure:           {operators, namesBody},
 
 	authorityrpc.RegistryServiceSyncProcedure: {[]pki.Role{pki.Authority}, registryBody},
@@ -93,68 +95,15 @@ var rules = map[string]rule{
 // callTimeout bounds the reading of a request and the writing of its reply. Feeds extend it as they go.
 const callTimeout = maxEndsWait + 30*time.Second
 
-// allowance is what the callers of one role may take of a broker. Each role has its own, so that dashboards can't
-// crowd out a scheduler, or the operator who wants to stop it.
-type allowance struct {
-	calls    *semaphore.Weighted // Under way.
-	rate     *rate.Limiter
-	watchers *semaphore.Weighted
-	// Reads under way that visit every node of this broker, and every record of the ledger.
-	nodeScans, recordScans *semaphore.Weighted
-}
-
-// Some calls have allowances apart. Each `sublet run` waits for output, and a few dozen of those would leave no call for
-// the operator on duty, or for a scheduler that passes them on. And the stop switch must work whatever else is going on.
-const (
-	outputReaders pki.Role = "readers of output"
-	stoppers      pki.Role = "operator, for the stop switch"
-)
-
-var paidApart = map[string]pki.Role{
-	rpc.SchedulerServiceReadLogsProcedure: outputReaders,
-	rpc.ExecServiceExecProcedure:          execCallers,
-	rpc.InputServiceWriteInputProcedure:   inputWriters,
-	rpc.OperatorServiceSetStopProcedure:   stoppers,
-}
-
-func newAllowances() map[pki.Role]allowance {
-	allow := func(calls, perSecond, watchers int) allowance {
-		return allowance{
-			calls: semaphore.NewWeighted(int64(calls)), rate: rate.NewLimiter(rate.Limit(perSecond), 2*perSecond),
-			watchers: semaphore.NewWeighted(int64(watchers)), nodeScans: semaphore.NewWeighted(1), recordScans: semaphore.NewWeighted(1),
-		}
-	}
-	return map[pki.Role]allowance{
-		pki.Scheduler: allow(4096, 20_000, 1024),
-		pki.Broker:    allow(256, 500, broker.MaxWatchers/8),
-		pki.Operator:  allow(256, 500, broker.MaxWatchers/8),
-		pki.Viewer:    allow(256, 200, broker.MaxWatchers/4),
-		pki.Authority: allow(64, 500, 0),
-		outputReaders: allow(maxOutputReads+maxOutputWaits, 2000, maxOutputWaits),
-		execCallers:   allow(512, 2000, 0),
-		inputWriters:  allow(256, 2000, 0),
-		stoppers:      allow(64, 100, 0),
-	}
-}
-
-func (s *server) allowance(ctx context.Context) allowance { return s.allowances[callerOf(ctx).charged] }
-
-// inTurn runs f once it has the turn.
-func inTurn(ctx context.Context, turn *semaphore.Weighted, f func() error) error {
-	if err := turn.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer turn.Release(1)
-	return f()
-}
-
 // caller is who makes a call.
 type caller struct {
 	pki.Identity
 	local   bool     // Another broker passed the call on.
-	charged pki.Role // Whose allowance it draws on: the first caller's.
+	charged pki.Role // The first caller's role, whose allowances it draws on.
+	whose   string   // The first caller, if it is a scheduler.
+	path    string
+	charge  *charge
 	reply   *http.ResponseController
-	conn    *operatorConn // Nil for the other roles.
 }
 
 type callerKey struct{}
@@ -166,10 +115,6 @@ func callerOf(ctx context.Context) caller {
 
 // withConnCaller reads a connection's certificate once. Revoking it closes the connection.
 func withConnCaller(ctx context.Context, c net.Conn) context.Context {
-	operator, _ := c.(*operatorConn)
-	if operator != nil {
-		c = operator.secured
-	}
 	secured, ok := c.(*tls.Conn)
 	if !ok {
 		return ctx
@@ -178,7 +123,11 @@ func withConnCaller(ctx context.Context, c net.Conn) context.Context {
 	if err != nil {
 		return ctx // A caller with no role may do nothing.
 	}
-	return context.WithValue(ctx, callerKey{}, caller{Identity: id, charged: id.Role, conn: operator})
+	who := caller{Identity: id, charged: id.Role}
+	if id.Role == pki.Scheduler {
+		who.whose = fmt.Sprintf("%v with the pools %v", id, id.Pools)
+	}
+	return context.WithValue(ctx, callerKey{}, who)
 }
 
 // guard checks a call's role and allowance before any of its body is read.
@@ -187,25 +136,19 @@ func (s *server) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who := callerOf(r.Context())
 		if role := pki.Role(r.Header.Get(localHeader)); who.Role == pki.Broker && slices.Contains(readers, role) {
-			who.local, who.charged = true, role
-		}
-		if who.conn != nil && r.ProtoMajor == 1 {
-			w.Header().Set("Connection", "close") // See freshFor.
+			who.local, who.charged, who.whose = true, role, r.Header.Get(payerHeader)
 		}
 		rule, isCall := rules[r.URL.Path]
 		if !isCall {
 			rule.roles, rule.body = onlookers, smallBody // A page.
 		}
-		payer := cmp.Or(paidApart[r.URL.Path], who.charged)
-		if r.URL.Path == rpc.OperatorServiceGetPolicyProcedure && payer == pki.Operator && r.Header.Get(policy.ForStopHeader) != "" {
-			payer = stoppers
-		}
-		if err := s.admitCall(who, payer, rule, r.URL.Path); err != nil {
-			s.metrics.turnedAway.WithLabelValues(connect.CodeOf(err).String()).Inc()
+		paid, err := s.admitCall(who, rule, r)
+		if err != nil {
 			_ = errs.Write(w, r, err)
 			return
 		}
-		defer s.allowances[payer].calls.Release(1)
+		who.path, who.charge = r.URL.Path, &charge{paid}
+		defer who.charge.release()
 		who.reply = http.NewResponseController(w)
 		if rule.body != streamBody {
 			r.Body = http.MaxBytesReader(w, r.Body, rule.body)
@@ -220,17 +163,18 @@ func (s *server) guard(next http.Handler) http.Handler {
 	})
 }
 
-// admitCall takes one of the payer's calls, unless it returns an error.
-func (s *server) admitCall(who caller, payer pki.Role, rule rule, path string) error {
-	switch a := s.allowances[payer]; {
+// admitCall takes one call of an allowance, unless it returns an error.
+func (s *server) admitCall(who caller, rule rule, r *http.Request) (_ *allowance, err error) {
+	switch {
 	case !slices.Contains(rule.roles, who.Role):
-		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%v may not make this call", who.Identity))
-	case !s.isInformed() && path != rpc.OperatorServiceGetStatusProcedure:
-		return apiError(broker.ErrUnavailable) // The certificate may be revoked, and this broker not know.
-	case !a.rate.Allow() || !a.calls.TryAcquire(1):
-		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too many calls from the role %s", payer))
+		err = connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%v may not make this call", who.Identity))
+	case !s.isInformed() && r.URL.Path != rpc.OperatorServiceGetStatusProcedure:
+		err = apiError(broker.ErrUnavailable) // The certificate may be revoked, and this broker not know.
+	default:
+		return s.take(payerOf(who, r), who)
 	}
-	return nil
+	s.metrics.turnedAway.WithLabelValues(connect.CodeOf(err).String()).Inc()
+	return nil, err
 }
 
 // checkPool accepts a pool that the caller may use or see.

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
@@ -52,8 +54,8 @@ func TestEveryRoleAgainstEveryCall(t *testing.T) {
 	const (
 		places  = " OpenSession OpenSessionStream Heartbeat Allocate AllocateStream Stop DeleteCheckpoints "
 		reads   = " ListGrants GetGrant WatchGrants ReadEnds FollowEnds GetContainer ListContainers "
-		looks   = " GetStatus ListNodes ListMissingNodes GetNode GetHeatMap GetPolicy ListPolicies ListClosures PreviewPolicy ListRevoked GetTeams ListLiveUsage "
-		changes = " SetPolicy RollBackPolicy Cordon Drain Uncordon SetStop Revoke "
+		looks   = " GetStatus ListNodes ListMissingNodes GetNode GetHeatMap GetPolicy ListPolicies ListClosures PreviewPolicy ListRevoked GetTeams ListLiveUsage ListServices GetService ListSurgeRecords "
+		changes = " SetPolicy RollBackPolicy Cordon Drain Uncordon SetStop Revoke PauseService ResumeService "
 		logs    = " ReadLogs "
 	)
 	allowed := map[pki.Role]string{
@@ -137,7 +139,7 @@ func (c *cluster) hello(b *testBroker, credentials *pki.Credentials, node string
 	}
 	conn := wire.NewConn(raw)
 	defer conn.Close()
-	conn.Send(wire.Message{Hello: &link.Hello{Node: node, Machine: "m", Incarnation: 1, Attempt: 1, Capacity: capacity}})
+	conn.Send(wire.Message{Hello: &link.Hello{Node: node, Machine: "m", Incarnation: 1, Attempt: 1, Capacity: capacity, Level: grant.CurrentLevel}})
 	m, err := conn.Receive()
 	return m.Welcome, err
 }
@@ -219,7 +221,7 @@ func TestSecretsReachOnlyTheNode(t *testing.T) {
 
 func TestReadersOfOutputCannotCrowdOutAnOperator(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // Time stands still, so no allowance refills.
-		s := &server{allowances: newAllowances(), metrics: newInstruments(), informed: make(chan struct{})}
+		s := &server{log: slog.New(slog.DiscardHandler), metrics: newInstruments(), informed: make(chan struct{})}
 		close(s.informed)
 		guard := s.guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 		ctx := context.WithValue(t.Context(), callerKey{}, caller{Identity: pki.Identity{Role: pki.Operator}, charged: pki.Operator})

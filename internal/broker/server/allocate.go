@@ -21,7 +21,7 @@ const (
 	// allocateChunk is how many requests the core takes in one hold of the lock, so that a flood of them delays a
 	// shrink or an end by well under a millisecond.
 	allocateChunk = 64
-	// maxSpecBytes bounds the specs of all unanswered requests. Past it, new ones are turned away.
+	// maxSpecBytes bounds the specs of all unanswered requests. Past it, those of a pool that has many are turned away.
 	maxSpecBytes = 256 << 20
 	// maxUnsentAnswers bounds a stream's requests from when they are read until their answers are written.
 	maxUnsentAnswers = 16 * apipb.MaxBatch
@@ -134,18 +134,18 @@ func (o *outbox) drain(ctx context.Context, stream *allocateStream) {
 	}
 }
 
-// allocate gives each request to the broker that holds its node, and calls reply once for each, without waiting.
+// allocate gives each request to the broker that holds its node, and calls reply once for each. It waits only for the pool's turn.
 func (s *server) allocate(ctx context.Context, session api.Session, requests []api.Request, local bool, reply func(int, api.Answer)) {
 	began := time.Now()
 	all := make([]allocation, 0, len(requests))
 	for i, r := range requests {
 		size := int64(apipb.SpecSize(r.Spec))
-		if !s.specBytes.TryAcquire(size) {
+		if !s.specBytes.TryTake(session.Pool, size) {
 			reply(i, api.Answer{ID: r.ID, Outcome: api.Unavailable})
 			continue
 		}
 		all = append(all, allocation{r, func(a api.Answer) {
-			s.specBytes.Release(size)
+			s.specBytes.Release(session.Pool, size)
 			s.metrics.placeSeconds.Observe(time.Since(began).Seconds())
 			reply(i, a)
 		}})
@@ -156,7 +156,7 @@ func (s *server) allocate(ctx context.Context, session api.Session, requests []a
 			go s.route(ctx, session, elsewhere)
 		}
 	}
-	s.allocateHere(session, all)
+	s.allocateHere(ctx, session, all)
 }
 
 func (s *server) splitByHolder(all []allocation) (here, elsewhere []allocation) {
@@ -173,15 +173,15 @@ func (s *server) splitByHolder(all []allocation) (here, elsewhere []allocation) 
 }
 
 // allocateHere flushes only at the end. A batch that took the first chunk alone would make the rest wait for the next.
-func (s *server) allocateHere(session api.Session, all []allocation) {
+func (s *server) allocateHere(ctx context.Context, session api.Session, all []allocation) {
 	defer s.with(func(mono.Time) {})
-	for chunk := range slices.Chunk(all, allocateChunk) {
+	for chunk := range slices.Chunk(s.shedStarts(session.Pool, all), allocateChunk) {
 		// The core keeps its reply function until the slowest node answers. That must not keep the specs.
 		answers := apipb.Each(chunk, func(a allocation) func(api.Answer) { return a.answer })
 		requests := requestsOf(chunk)
-		s.mu.Lock()
-		s.core.Allocate(mono.Now(), session, requests, func(i int, a api.Answer) { answers[i](a) })
-		s.mu.Unlock()
+		s.inPoolsTurn(ctx, session.Pool, len(chunk), func(now mono.Time) {
+			s.core.Allocate(now, session, requests, func(i int, a api.Answer) { answers[i](a) })
+		})
 	}
 }
 

@@ -123,7 +123,7 @@ func TestAFolderOfTheFirstReleaseKeepsTheClosuresInItsPolicy(t *testing.T) {
 	must(0, c.member.Close())
 	head := ledger.New(1, ledger.DefaultLimits).Snapshot().Head
 	head.Format, head.Policies, c.dir = 0, []ledger.Policy{must(broker.NextPolicy(ledger.Policy{}, releasedSource, time.Now()))}, t.TempDir()
-	must(member.Restore(c.dir, "m", c.members, must(must(ledger.Load(head)).Ledger()), 0))
+	must(member.Restore(c.dir, "m", c.members, must(must(ledger.Load(head)).Ledger())))
 	c.startMember(listenOn(c.members[0].Address))
 	operator := c.as(c.addBroker(func(*Options) {}), pki.Operator)
 	equal(t, "it is stopped", must(operator.GetStatus(t.Context(), &pb.GetStatusRequest{})).GetPools()[0].GetStopped(), true)

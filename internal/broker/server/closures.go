@@ -51,6 +51,10 @@ func closureTo(c ledger.Closure) *pb.Closure {
 		What: policy.Describe(c), Stop: c.Kind == ledger.FleetStop || c.Kind == ledger.PoolStop,
 		Reason: c.Reason, Author: c.Author, SetAt: timestamppb.New(time.Unix(c.UnixTime, 0)),
 	}
+	if c.Kind == ledger.ServicePause {
+		m.Service, m.Until = c.Name, timestamppb.New(time.Unix(c.DrainBy, 0))
+		return m
+	}
 	if c.Kind == ledger.NodeCordon {
 		m.Node = c.Name
 	} else {

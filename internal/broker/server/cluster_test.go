@@ -20,7 +20,6 @@ import (
 
 	"sublet.example/sublet/api/ticket"
 	"sublet.example/sublet/client"
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/lab/kit/reserve"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/pki"
@@ -94,7 +93,7 @@ func newBusyCluster(t *testing.T, brokers int) *cluster {
 		}
 	})
 	c.members = []member.Peer{{Name: "m", Address: l.Addr().String()}}
-	must(member.Found(c.dir, "m", c.members))
+	must(member.Found(c.dir, "m", c.members, 0))
 	c.startMember(l)
 	for range brokers {
 		c.addBroker(func(*Options) {})
@@ -119,7 +118,7 @@ func (c *cluster) addBroker(adjust func(*Options)) *testBroker {
 	name := fmt.Sprint("b", len(c.brokers))
 	o := Options{
 		Name: name, Listener: listen(), Metrics: listen(), Credentials: c.ca.Credentials(pki.Broker, name),
-		Members: c.members, Logger: c.logger().With("broker", name), MaxLease: grant.DefaultLease.Expiry,
+		Members: c.members, Logger: c.logger().With("broker", name),
 	}
 	o.Address = o.Listener.Addr().String()
 	adjust(&o)

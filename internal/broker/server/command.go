@@ -9,7 +9,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/ticket"
 	"sublet.example/sublet/internal/ledger"
 	pb "sublet.example/sublet/proto/sublet/v1"
@@ -20,20 +19,19 @@ const changeQueue = 6 * time.Second
 
 // command is an operator's change of the policy, or of the closures beside it.
 type command struct {
-	note    string
-	plan    func(policies) (ledger.SetPolicy, error)
-	urgent  bool // It waits behind no other change.
-	resumes bool // It lifts a stop, so it needs a ticket even if its caller asks for none.
-
-	// wantedAt is a time on the ledger's clock at or after which the caller wanted the change, once the ledger has been read.
-	// The leader lets it undo no command from after then.
-	wantedAt *api.Stamp
+	note  string
+	plan  func(policies) (ledger.SetPolicy, error)
+	stops bool // It throws the stop switch, so it waits behind no other change, and needs no ticket.
 }
 
-// changePolicy carries out a command. If another gets in first, it starts again, provided that its caller is still waiting.
+// needsTicket spares only a stop whose caller asks for none. Made late, that can undo a resume, which is the safe mistake.
+func (c command) needsTicket(ctx context.Context) bool { return !c.stops || ticket.Of(ctx) != "" }
+
+// changePolicy carries out a command. If a later one has got in first, its caller must ask again with a new ticket.
+// A stop that came with none starts again by itself.
 func (s *server) changePolicy(ctx context.Context, c command) (*pb.PolicyResponse, error) {
 	for giveUp := time.Now().Add(changeQueue + ledgerTimeout); time.Now().Before(giveUp); {
-		verdict, p, err := s.tryCommand(ctx, &c)
+		verdict, p, err := s.tryCommand(ctx, c)
 		switch {
 		case err != nil:
 			return nil, err
@@ -48,26 +46,21 @@ func (s *server) changePolicy(ctx context.Context, c command) (*pb.PolicyRespons
 		case verdict != ledger.Raced:
 			return nil, errors.New("the ledger did not take the policy")
 		}
-		history, err := s.policies(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if ticket.Of(ctx) != "" {
+		if c.needsTicket(ctx) {
+			history, err := s.policies(ctx)
+			if err != nil {
+				return nil, err
+			}
 			return nil, history.refuseWithTicket()
 		}
-		if who := callerOf(ctx); !who.stillWaits(ctx) {
-			s.warn("a command was held up on its way, and is dropped since a later one has been given", "by", who.Name, "note", c.note)
-			return nil, errOvertaken
-		}
-		c.wantedAt = &history.readAt
 	}
 	return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("other changes of policy kept getting in first, so this one was not made"))
 }
 
 // tryCommand returns the version that the command made, or else the one that it met. This broker's commands take turns, since
 // of any number that race only one wins.
-func (s *server) tryCommand(ctx context.Context, c *command) (ledger.Verdict, ledger.Policy, error) {
-	if !c.urgent {
+func (s *server) tryCommand(ctx context.Context, c command) (ledger.Verdict, ledger.Policy, error) {
+	if !c.stops {
 		if err := s.takeTurn(ctx); err != nil {
 			return 0, ledger.Policy{}, err
 		}
@@ -77,17 +70,12 @@ func (s *server) tryCommand(ctx context.Context, c *command) (ledger.Verdict, le
 	if err != nil {
 		return 0, ledger.Policy{}, err
 	}
-	if held := ticket.Of(ctx); held != "" || c.resumes {
-		at, ok := history.timeOf(held)
-		if !ok {
-			if held == "" {
-				s.warn("a resume has no ticket, and is refused since it may have been held up on its way", "by", callerOf(ctx).Name)
-			}
-			return 0, ledger.Policy{}, history.refuseWithTicket()
-		}
-		c.wantedAt = &at
-	} else if c.wantedAt == nil {
-		c.wantedAt = new(callerOf(ctx).wantedFrom(history.readAt))
+	wantedAt, ok := history.readAt, true // The leader lets the change undo no command from after this.
+	if c.needsTicket(ctx) {
+		wantedAt, ok = history.timeOf(ticket.Of(ctx))
+	}
+	if !ok {
+		return 0, ledger.Policy{}, history.refuseWithTicket()
 	}
 	change, err := c.plan(history)
 	if err != nil {
@@ -98,10 +86,10 @@ func (s *server) tryCommand(ctx context.Context, c *command) (ledger.Verdict, le
 	defer cancel()
 	switch inForce := history.inForce(); {
 	case change.Policy.Source != inForce.Source:
-		verdict, err := s.ledger.CommitSource(ctx, &change, *c.wantedAt)
+		verdict, err := s.ledger.CommitSource(ctx, &change, wantedAt)
 		return verdict, change.Policy, err
 	case len(change.Close)+len(change.Lift) > 0:
-		return s.ledger.CommitClosures(ctx, &change, *c.wantedAt)
+		return s.ledger.CommitClosures(ctx, &change, wantedAt)
 	default: // It changes nothing, but the leader must know that it was asked for, or an earlier request could still undo it.
 		_, err := s.ledger.Commit(ctx, &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: inForce}})
 		return ledger.Unchanged, inForce, err

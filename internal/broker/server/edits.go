@@ -105,9 +105,7 @@ func (s *server) edit(ctx context.Context, e edit) (*pb.PolicyResponse, error) {
 		}
 		return e.plan(h.inForce(), closures, now)
 	}
-	changed, err := s.changePolicy(ctx, command{
-		note: noted(container.Clip(what), e.reason), plan: plan, urgent: e.stopSwitch && !e.lift, resumes: e.stopSwitch && e.lift,
-	})
+	changed, err := s.changePolicy(ctx, command{note: noted(container.Clip(what), e.reason), plan: plan, stops: e.stopSwitch && !e.lift})
 	if err == nil && !e.lift {
 		s.awaitBrokers(ctx, changed.GetPolicy().GetVersion())
 	}

@@ -119,7 +119,7 @@ func (s *server) relayEnds(ctx context.Context, pool string, after grant.Cursor,
 
 // endsStart returns the place that a caller means, and whether there are known to be ends after it.
 func (s *server) endsStart(ctx context.Context, pool, token string) (after grant.Cursor, known bool, err error) {
-	if err := checkPool(ctx, pool); err != nil {
+	if err := s.admitToPool(ctx, pool); err != nil {
 		return after, false, err
 	}
 	if after, err = apipb.ParseCursor("cursor", token); err != nil {

@@ -9,17 +9,12 @@ import (
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/link/wire"
-	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
 	linkv1 "sublet.example/sublet/proto/sublet/link/v1"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
-
-// execCallers have an allowance apart, since each exec always has a read waiting.
-const execCallers pki.Role = "callers of exec"
 
 type execReplies = nodeReplies[linkv1.ExecReply]
 
@@ -65,11 +60,8 @@ func (s *server) passExec(ctx context.Context, to *route, r *pb.ExecRequest) (*p
 	var view broker.NodeView
 	s.with(func(mono.Time) { view, _ = s.core.Node(to.Node) })
 	a, here := view.Conn.(*agent)
-	switch {
-	case !here:
+	if !here {
 		return askOwner(ctx, s, to, func(ctx context.Context, p *peer) (*pb.ExecResponse, error) { return p.Exec(ctx, r) })
-	case view.Level < grant.Level040: // It would never answer.
-		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the agent of node %s is too old for exec", to.Node))
 	}
 	answered, err := a.reserveInput(to.Node, len(r.GetWrite().GetData())+r.GetCreate().SizeVT())
 	if err != nil {

@@ -41,7 +41,7 @@ func (s *server) route(ctx context.Context, session api.Session, all []allocatio
 	for address, group := range byAddress {
 		go s.forward(ctx, s.peers.at(address), session, group)
 	}
-	s.allocateHere(session, here)
+	s.allocateHere(ctx, session, here)
 }
 
 // forward uses the stream, so that a slow node delays no other answer.

@@ -17,9 +17,9 @@ import (
 // openPort passes links to their goroutines, and leaves the rest for the API to accept.
 func (s *server) openPort() *tlslisten.Port {
 	config := s.opts.Credentials.ServerTLS()
-	config.NextProtos = []string{wire.ALPN, "h2", "http/1.1"}
+	config.NextProtos = []string{"h2", "http/1.1"}
 	return tlslisten.Open(s.opts.Listener, tlslisten.Options{
-		Credentials: s.opts.Credentials, TLS: config, Limit: s.opts.MaxLinks + SpareConns, Observe: s.observeHandshake,
+		Credentials: s.opts.Credentials, TLS: config, Limit: s.opts.MaxLinks + SpareConns, Line: s.overload.line, Observe: s.observeHandshake,
 		Divert: func(conn *tls.Conn) bool {
 			isLink := conn.ConnectionState().NegotiatedProtocol == wire.ALPN
 			if isLink {
@@ -34,6 +34,8 @@ func (s *server) observeHandshake(from net.Addr, err error) {
 	switch {
 	case errors.Is(err, tlslisten.ErrCrowded):
 		s.metrics.handshakes.WithLabelValues("crowded").Inc()
+	case errors.Is(err, tlslisten.ErrDeferred):
+		s.metrics.handshakes.WithLabelValues("deferred").Inc()
 	case err != nil:
 		s.metrics.handshakes.WithLabelValues("failed").Inc()
 		s.warn("handshake failed", "from", from, "cause", err)
@@ -48,7 +50,6 @@ func (s *server) serveHTTP(ctx context.Context, l net.Listener, handler http.Han
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true) // For an operatorConn, which hides its TLS.
 	web := &http.Server{
 		Protocols:         &protocols,
 		Handler:           handler,
@@ -58,7 +59,8 @@ func (s *server) serveHTTP(ctx context.Context, l net.Listener, handler http.Han
 		ConnContext:       withConnCaller,
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
 		// Pings free what a peer held when it lost power.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: 15 * time.Second},
+		// A stream that waits for its pool's turn must leave its connection room for heartbeats.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: 15 * time.Second, MaxReceiveBufferPerStream: 1 << 20, MaxReceiveBufferPerConnection: 4<<20 - 1},
 	}
 	context.AfterFunc(ctx, func() { _ = web.Close() })
 	if err := web.Serve(l); ctx.Err() == nil {

@@ -13,6 +13,7 @@ import (
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/ops/explain"
@@ -140,7 +141,7 @@ func TestOfTwoClonesTheFirstKeepsTheName(t *testing.T) {
 	greet := func(boot string, incarnation link.Incarnation) string {
 		conn := wire.NewConn(must(dialLink(t.Context(), credentials, c.brokers[0].Address)))
 		t.Cleanup(conn.Close)
-		conn.Send(wire.Message{Hello: &link.Hello{Node: "n", Machine: "cloned", Incarnation: incarnation, Attempt: 1, Boot: boot}})
+		conn.Send(wire.Message{Hello: &link.Hello{Node: "n", Machine: "cloned", Incarnation: incarnation, Attempt: 1, Boot: boot, Level: grant.CurrentLevel}})
 		return must(conn.Receive()).Welcome.Rejected
 	}
 	equal(t, "the first", greet("first", 1), "")
@@ -156,7 +157,7 @@ func TestStatusNamesANodeThatACloneKeepsClaiming(t *testing.T) {
 	c.eventually("it is named", func() bool {
 		conn := wire.NewConn(must(dialLink(t.Context(), credentials, c.brokers[1].Address)))
 		defer conn.Close()
-		conn.Send(wire.Message{Hello: &link.Hello{Node: name, Machine: "another", Incarnation: 9, Attempt: 1}})
+		conn.Send(wire.Message{Hello: &link.Hello{Node: name, Machine: "another", Incarnation: 9, Attempt: 1, Level: grant.CurrentLevel}})
 		_, _ = conn.Receive() // Its refusal.
 		status, _ := viewer.GetStatus(t.Context(), &pb.GetStatusRequest{})
 		return slices.ContainsFunc(explain.Health(status), func(f explain.Finding) bool {

@@ -8,11 +8,9 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
-	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -20,8 +18,6 @@ import (
 const (
 	// inputBody holds the largest chunk in JSON.
 	inputBody = 2 * container.MaxInputChunk
-	// inputWriters have an allowance apart, so that busy pipes leave a scheduler its calls.
-	inputWriters pki.Role = "writers of input"
 	// maxInputUnanswered bounds the input on one link, since the orders that renew its lease queue behind that.
 	maxInputUnanswered = 4 * container.MaxInputChunk
 )
@@ -48,11 +44,8 @@ func (s inputAPI) WriteInput(ctx context.Context, r *pb.WriteInputRequest) (resp
 	var view broker.NodeView
 	s.with(func(mono.Time) { view, _ = s.core.Node(record.Node) })
 	a, here := view.Conn.(*agent)
-	switch {
-	case !here:
+	if !here {
 		return askOwner(ctx, s.server, record, func(ctx context.Context, p *peer) (*pb.WriteInputResponse, error) { return p.WriteInput(ctx, r) })
-	case view.Level < grant.Level040: // It would never answer.
-		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the agent of node %s is too old to take input", record.Node))
 	}
 	return s.writeToNode(ctx, a, record.Node, r)
 }

@@ -19,13 +19,12 @@ import (
 )
 
 const (
-	// A broker that is starting keeps an agent waiting for up to holdFor, since turning it away would waste its
-	// handshake just when the whole fleet needs one. That is well under the agent's patience.
+	// A broker that is starting keeps agents waiting for holdFor, since turning them away would only bring more dials.
 	holdFor = 3 * time.Second
-	// holdForLedger is that wait if every member answers. The ledger itself is then starting, so no other broker would do better.
-	holdForLedger = 8 * time.Second
 	// startingFor is when a broker that has not reached the ledger stops expecting to, and lets agents look elsewhere at once.
 	startingFor = 15 * time.Second
+	// mostReports bounds those of one link that share an Order.
+	mostReports = 16
 )
 
 // agent is one link as the core's broker.Conn. The server's lock guards its fields.
@@ -67,9 +66,12 @@ type visitor struct {
 	store   *link.StoreSeen // The last that it was sent.
 	revoked string          // The version of the list that it has.
 	zones   *link.Zones     // The last that it was sent.
+	reports []*link.Report  // Read, and not yet given to the core.
+
+	knocking atomic.Bool // It is in line for an invitation.
 }
 
-// serveLink gives each report to the core before it reads the next, so a busy broker pushes back on its agents, and
+// serveLink gives reports to the core before it reads on, so a busy broker pushes back on its agents, and
 // holds no queue of its own. A link has a goroutine only while it has something to read.
 func (s *server) serveLink(secured *tls.Conn) {
 	v := &visitor{agent: agent{conn: wire.NewBrokerConn(secured), closed: make(chan struct{})}, secured: secured}
@@ -77,7 +79,11 @@ func (s *server) serveLink(secured *tls.Conn) {
 	var serve func()
 	serve = func() {
 		for s.receive(v) {
-			if !input.Buffered(v.conn.Peek) {
+			more := input.Buffered(v.conn.Peek)
+			if !more || !v.conn.Whole() {
+				s.answerReports(v)
+			}
+			if !more {
 				input.WhenReadable(serve)
 				return
 			}
@@ -89,7 +95,7 @@ func (s *server) serveLink(secured *tls.Conn) {
 }
 
 func (s *server) admit(v *visitor) bool {
-	who, err := s.admitNode(v.secured, s.ledger.ReachesAll)
+	who, err := admitNode(v.secured)
 	if err != nil {
 		return v.refuse(err.Error())
 	}
@@ -122,13 +128,11 @@ func (s *server) receive(v *visitor) (open bool) {
 	case v.link == nil:
 		return s.greet(v, m)
 	case err != nil:
+		s.answerReports(v)
 		s.closeLink(v, err)
 		return false
 	case m.Report != nil:
-		s.tellOfStore(v)
-		s.tellZones(v)
-		v.revoked = s.telling.Load().to(v.conn, v.revoked)
-		v.conn.Reply(func() { s.report(v.link, m.Report) })
+		s.report(v, m.Report)
 	case m.UsageReply != nil:
 		s.liveUsage.deliver(&v.agent, m.UsageReply.Tag, m.UsageReply)
 	case m.LogChunk != nil:
@@ -145,6 +149,12 @@ func (s *server) receive(v *visitor) (open bool) {
 // certificate is that node's.
 func (s *server) greet(v *visitor, m wire.Message) (open bool) {
 	_ = v.secured.SetReadDeadline(time.Time{}) // From here on the core watches for silence.
+	if v.spare && m.Spare != nil && m.Spare.Knock {
+		if !v.knocking.Swap(true) {
+			go s.invite(v)
+		}
+		return true
+	}
 	if v.spare {
 		s.spares.remove(v.node, v.conn)
 	} else if v.spare = m.Spare != nil && s.spares.add(v.node, spare{v.conn, ledger.BrokerID(m.Spare.Of), m.Spare.RevokedVersion}); v.spare {
@@ -173,7 +183,7 @@ func (s *server) greet(v *visitor, m wire.Message) (open bool) {
 }
 
 // admitNode returns who is at the other end. Nothing may read the connection's certificates afterwards.
-func (s *server) admitNode(secured *tls.Conn, reachesMembers func() bool) (pki.Identity, error) {
+func admitNode(secured *tls.Conn) (pki.Identity, error) {
 	state := secured.ConnectionState()
 	// The connection shares this slice, and a parsed certificate is a third of what a link would hold.
 	defer clear(state.PeerCertificates)
@@ -181,30 +191,35 @@ func (s *server) admitNode(secured *tls.Conn, reachesMembers func() bool) (pki.I
 	if err != nil || who.Role != pki.Node {
 		return who, fmt.Errorf("a link needs a node's certificate, and this is %v", who)
 	}
-	if !s.informedWithin(holdFor) && (!reachesMembers() || !s.informedWithin(holdForLedger-holdFor)) {
-		return who, broker.ErrUnavailable
-	}
-	if s.opts.Credentials.Revokes(state.PeerCertificates[0]) { // The handshake may have come before the list did.
-		return who, fmt.Errorf("the certificate of %v is revoked", who)
-	}
 	return who, nil
 }
 
-func (s *server) informedWithin(wait time.Duration) bool {
-	select {
-	case <-s.informed:
-	case <-time.After(min(wait, startingFor-time.Since(s.began))):
+// report holds a report back while more input has arrived behind it, so that a broker that is behind answers several with one Order.
+func (s *server) report(v *visitor, r *link.Report) {
+	if v.reports = append(v.reports, r); len(v.reports) == mostReports {
+		s.answerReports(v)
 	}
-	return s.isInformed()
 }
 
-func (s *server) report(l *broker.Link, r *link.Report) {
-	s.with(func(now mono.Time) {
-		s.core.Report(now, l, r)
-		for _, e := range r.Ends {
-			s.ends[e.End.Reason.String()]++
-		}
+func (s *server) answerReports(v *visitor) {
+	if len(v.reports) == 0 {
+		return
+	}
+	s.tellOfStore(v)
+	s.tellZones(v)
+	v.revoked = s.telling.Load().to(v.conn, v.revoked)
+	v.conn.Reply(func() {
+		s.with(func(now mono.Time) {
+			for _, r := range v.reports {
+				s.core.Report(now, v.link, r)
+				for _, e := range r.Ends {
+					s.ends[e.End.Reason.String()]++
+				}
+			}
+		})
 	})
+	clear(v.reports)
+	v.reports = v.reports[:0]
 }
 
 func (s *server) closeLink(v *visitor, cause error) {

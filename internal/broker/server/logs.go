@@ -33,7 +33,7 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 	case r.GetLimit() < 0:
 		return nil, invalid("limit", "must not be negative")
 	}
-	leave, err := s.admitRead(r)
+	leave, err := s.allowance(ctx).admitRead(r)
 	if err != nil {
 		return nil, err
 	}
@@ -49,19 +49,19 @@ const (
 )
 
 // admitRead counts a read, and lowers its limit and its wait to what it gets.
-func (s *server) admitRead(r *pb.ReadLogsRequest) (leave func(), _ error) {
+func (a *allowance) admitRead(r *pb.ReadLogsRequest) (leave func(), _ error) {
 	r.Limit = min(cmp.Or(r.GetLimit(), link.MaxLogChunk), link.MaxLogChunk)
-	if waits := s.allowances[outputReaders].watchers; r.GetWait() {
+	if waits := a.watchers; r.GetWait() {
 		r.Limit, r.Wait = min(r.GetLimit(), link.UsualLogChunk), waits.TryAcquire(1)
 		if r.GetWait() {
 			return func() { waits.Release(1) }, nil
 		}
 	}
-	if s.outputReads.Add(1) > maxOutputReads {
-		s.outputReads.Add(-1)
-		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too many calls from the role %s", outputReaders))
+	if a.outputReads.Add(1) > maxOutputReads {
+		a.outputReads.Add(-1)
+		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too many %s", outputReads.name))
 	}
-	return func() { s.outputReads.Add(-1) }, nil
+	return func() { a.outputReads.Add(-1) }, nil
 }
 
 func (s *server) readOutput(ctx context.Context, output container.Output, r *pb.ReadLogsRequest) (response *pb.ReadLogsResponse, _ error) {

@@ -112,7 +112,7 @@ func TestStoredOutputOutlivesItsRecordAndStaysItsPools(t *testing.T) {
 }
 
 func TestReadsThatWaitLeaveRoomForThoseThatDoNot(t *testing.T) {
-	s := &server{allowances: newAllowances()}
+	s := new(allowances).of(payer{kind: outputReads})
 	for i := range maxOutputWaits + maxOutputReads {
 		r := &pb.ReadLogsRequest{Wait: true}
 		if _, err := s.admitRead(r); err != nil || r.GetWait() != (i < maxOutputWaits) || r.GetLimit() != link.UsualLogChunk {

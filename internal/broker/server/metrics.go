@@ -15,14 +15,15 @@ import (
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
-// No label here comes from a caller or a node: each is a pool of the policy, or one of a fixed list.
+// No label here comes from a caller or a node: each is a pool of the policy, or one of a fixed list. The names of services do,
+// so only so many have metrics.
 
 const prefix = "sublet_broker_"
 
 // instruments are the metrics that the shell counts as it goes. The rest are read from the core at each scrape.
 type instruments struct {
 	handshakes, calls, turnedAway *prometheus.CounterVec
-	moves                         prometheus.Counter
+	moves, shedStarts             prometheus.Counter
 	placeSeconds, commitSeconds   prometheus.Histogram
 }
 
@@ -35,11 +36,14 @@ func newInstruments() *instruments {
 		return prometheus.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets})
 	}
 	return &instruments{
-		handshakes: counters("handshakes_total", "TLS handshakes: done, failed, or dropped because the broker was crowded.", "result"),
+		handshakes: counters("handshakes_total", "TLS handshakes: done, failed, deferred to later, or dropped because the broker was crowded.", "result"),
 		calls:      counters("calls_total", "API calls that have finished.", "procedure", "code"),
 		turnedAway: counters("calls_turned_away_total", "API calls refused for their role, their rate or the broker's state.", "code"),
 		moves: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: prefix + "moves_total", Help: "Agents asked to move to another broker.",
+		}),
+		shedStarts: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "shed_starts_total", Help: "Allocations that were told to return later, because the broker was overloaded.",
 		}),
 		placeSeconds:  seconds("allocate_seconds", "Time from reading an allocation until its answer."),
 		commitSeconds: seconds("commit_seconds", "Time for the ledger to commit a batch."),
@@ -48,7 +52,7 @@ func newInstruments() *instruments {
 
 func (m *instruments) collectors(s *server) []prometheus.Collector {
 	list := []prometheus.Collector{
-		m.handshakes, m.calls, m.turnedAway, m.moves, m.placeSeconds, m.commitSeconds, scraper{s}, metrics.Certificate(s.opts.Credentials),
+		m.handshakes, m.calls, m.turnedAway, m.moves, m.shedStarts, m.placeSeconds, m.commitSeconds, scraper{s}, metrics.Certificate(s.opts.Credentials),
 	}
 	return append(list, s.opts.Collectors...)
 }
@@ -73,10 +77,12 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 	w.gauge("queued_commands", "Commands that wait to go to the ledger.", float64(status.Queued))
 	w.gauge("policy_version", "The version of the policy in force.", float64(policyVersion))
 	w.counts(status.Counts)
+	w.overload(s.server)
 	if !s.isInformed() {
 		return // The ledger's counters would seem to leap from zero.
 	}
 	w.missing(s.server)
+	w.services(s.server)
 	for _, p := range status.Pools {
 		w.with("pool", p.Name).pool(p)
 	}
@@ -100,6 +106,17 @@ func (w scrape) gauge(name, help string, v float64) {
 
 func (w scrape) counter(name, help string, n uint64) {
 	w.out <- prometheus.MustNewConstMetric(prometheus.NewDesc(prefix+name, help, nil, w.labels), prometheus.CounterValue, float64(n))
+}
+
+func (w scrape) overload(s *server) {
+	why, shortfall := s.shedding(), 0.0
+	if why != nil && !why.GetSlowLedger() && why.GetCoresUsed() > 0 {
+		shortfall = float64(why.GetCoresNeeded() / why.GetCoresUsed())
+	}
+	w.gauge("shedding", "1 if the broker has shed new links or starts in the last minute.", truth(why != nil))
+	w.gauge("cpu_shortfall_ratio", "While it sheds for want of CPU: at least how many times its present CPU it needs. Otherwise 0.", shortfall)
+	w.gauge("report_delay_seconds", "How long the oldest unread report of a node has waited.", s.overload.backlog().Seconds())
+	w.gauge("waiting_handshakes", "Agents that wait for a handshake.", float64(s.overload.line.Waiting()))
 }
 
 func (w scrape) counts(c broker.Counts) {

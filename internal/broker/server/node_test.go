@@ -31,6 +31,7 @@ type node struct {
 	sync.Mutex // The agent's lock. Holding it freezes the node.
 	name       string
 	offer      grant.Resources
+	services   []host.Service
 	containers []host.Container
 	started    map[container.ID]int
 	specs      map[container.ID]*container.Spec
@@ -75,12 +76,12 @@ func (n *node) do(f func()) {
 	f()
 }
 
-func (n *node) Decide(_ *host.Sample, _ []host.Container, d *planner.Decision) {
+func (n *node) Decide(_ *planner.Inputs, d *planner.Decision) {
 	d.Limits.Resources, d.Offer, d.Usage.Services = n.offer, n.offer, capacity.Scale(0.25)
 }
 
 func (n *node) Sample(s *host.Sample) error {
-	*s = host.Sample{At: mono.Now(), Capacity: capacity}
+	*s = host.Sample{At: mono.Now(), Capacity: capacity, Services: slices.Clone(n.services)}
 	return nil
 }
 

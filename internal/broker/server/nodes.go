@@ -235,7 +235,7 @@ func (s *server) nodeTo(now mono.Time, n broker.NodeView) *pb.Node {
 		Capacity: to(n.Capacity), Services: to(n.Usage.Services), Requested: to(n.Usage.Requested), Reserve: to(n.Usage.Reserve),
 		Offer: to(n.Offer), OfferBound: n.Usage.Bound.String(), Grant: apipb.GrantTo(n.Grant), PolicyBound: n.Bound.String(),
 		Limit: to(n.Usage.Limit), Batch: to(n.Usage.Batch), Pressure: n.Usage.Pressure, Waiting: n.Usage.Waiting, Containers: uint32(n.Containers),
-		Cordoned: n.Rule.Cordon, CordonReason: n.Rule.Reason, LastReport: durationpb.New(now.Sub(n.HeardAt)),
+		Ushers: n.Usage.Ushers.String(), Cordoned: n.Rule.Cordon, CordonReason: n.Rule.Reason, LastReport: durationpb.New(now.Sub(n.HeardAt)),
 	}
 	if !n.Rule.DrainBy.IsZero() {
 		m.DrainBy = timestamppb.New(n.Rule.DrainBy)

@@ -22,12 +22,14 @@ const (
 func (s *server) keepLinksThroughOutages(ctx context.Context) error {
 	for mono.Sleep(ctx, outagePoll) == nil {
 		if status := s.status(); status.Links == 0 || status.LastTick < outageAfter {
+			s.peerHasLedger.Store(false)
 			continue
 		}
 		replies, missing := fanOutWithin(ctx, s, outageAnswer, func(ctx context.Context, p *peer) (*pb.GetStatusResponse, error) {
 			return p.GetStatus(ctx, &pb.GetStatusRequest{})
 		})
-		if len(replies) > 0 && len(missing) == 0 && !slices.ContainsFunc(replies, hasLedger) {
+		s.peerHasLedger.Store(slices.ContainsFunc(replies, hasLedger))
+		if len(replies) > 0 && len(missing) == 0 && !s.peerHasLedger.Load() {
 			s.with(s.core.NobodyHasTheLedger)
 		}
 	}

@@ -19,6 +19,9 @@ import (
 // for itself and passes nothing on, so two brokers with different views can't make a loop.
 const localHeader = "Sublet-Local"
 
+// payerHeader names the scheduler for which a call is passed on, so that it draws on no other's allowance.
+const payerHeader = "Sublet-Payer"
+
 // fanOutTimeout is how long a read waits for a peer before it reports that peer as missing.
 const fanOutTimeout = 800 * time.Millisecond
 
@@ -72,7 +75,9 @@ func (p *peers) at(address string) *peer {
 
 // Do makes peers a connect.HTTPClient.
 func (p *peers) Do(r *http.Request) (*http.Response, error) {
-	r.Header.Set(localHeader, string(cmp.Or(callerOf(r.Context()).charged, pki.Broker)))
+	who := callerOf(r.Context())
+	r.Header.Set(localHeader, string(cmp.Or(who.charged, pki.Broker)))
+	r.Header.Set(payerHeader, who.whose)
 	return p.transport.RoundTrip(r)
 }
 

@@ -23,11 +23,12 @@ import (
 
 // policies is the history in the ledger.
 type policies struct {
-	versions []ledger.Policy     // Oldest first. The last is in force.
-	pools    []ledger.PoolStatus // Also those that have left the policy, whose containers may run on.
-	readAt   api.Stamp
-	cluster  grant.ClusterID
-	brokers  []ledger.Peer
+	versions   []ledger.Policy     // Oldest first. The last is in force.
+	pools      []ledger.PoolStatus // Also those that have left the policy, whose containers may run on.
+	readAt     api.Stamp
+	cluster    grant.ClusterID
+	leaseLimit time.Duration
+	upgraded   bool // No broker or member is of 0.5.0, and none can come back.
 }
 
 func (h policies) inForce() ledger.Policy { return h.versions[len(h.versions)-1] }
@@ -52,7 +53,13 @@ func (s *server) policies(ctx context.Context) (policies, error) {
 	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	overview, err := s.ledger.Overview(ctx)
-	return policies{overview.Policies, overview.Pools, overview.Now, overview.Cluster, overview.Peers}, err
+	if err != nil {
+		return policies{}, err
+	}
+	h := policies{versions: overview.Policies, pools: overview.Pools, readAt: overview.Now, cluster: overview.Cluster}
+	h.upgraded = overview.Format >= ledger.Format6
+	h.leaseLimit = cmp.Or(overview.LeaseLimit, ledger.LeaseLimitFor(h.inForce()))
+	return h, nil
 }
 
 func policyTo(p ledger.Policy) *pb.Policy {
@@ -175,24 +182,15 @@ func (s *server) replace(h policies, replaces uint64, source string) (ledger.Set
 	if err != nil {
 		return ledger.SetPolicy{}, invalid("source", err.Error())
 	}
-	// With no setting, a longer lease that is in force already must not stand in the way of other changes.
-	if most := cmp.Or(s.opts.MaxLease, max(ledger.DefaultMaxLease, h.inForce().LongestLease)); next.LongestLease > most {
-		return ledger.SetPolicy{}, invalid("source",
-			fmt.Sprintf("lease.expiry: %v is over this broker's --max-lease of %v; raise that on every broker first", next.LongestLease, most))
+	if doc, err := policy.Decode(source); err == nil && doc.NeedsUpgrade() && !h.upgraded {
+		return ledger.SetPolicy{}, errNotUpgraded
+	}
+	if next.LongestLease > h.leaseLimit {
+		return ledger.SetPolicy{}, invalid("source", fmt.Sprintf(
+			"lease.expiry: %v is over this ledger's bound of %v, which is fixed for its life; see 'sublet ledger found --max-lease'", next.LongestLease, h.leaseLimit))
 	}
 	next.Migrated = true // What it closes is the operator's own text.
-	return ledger.SetPolicy{Policy: next}, h.checkLongerLease(next.LongestLease)
-}
-
-// checkLongerLease refuses to lengthen leases past any broker's bound. That one may be all that is left to wait them out after a rollback.
-func (h policies) checkLongerLease(lease time.Duration) error {
-	for i, b := range h.brokers {
-		restarted := slices.ContainsFunc(h.brokers[i+1:], func(later ledger.Peer) bool { return later.Name == b.Name })
-		if !restarted && b.MaxLease != 0 && lease > max(b.MaxLease, h.inForce().LongestLease) {
-			return invalid("source", fmt.Sprintf("lease.expiry: %v is over broker %s's --max-lease of %v; raise that on every broker first", lease, b.Name, b.MaxLease))
-		}
-	}
-	return nil
+	return ledger.SetPolicy{Policy: next}, nil
 }
 
 func checkNote(field, note string) error {

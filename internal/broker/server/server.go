@@ -28,7 +28,9 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/metrics"
+	"sublet.example/sublet/internal/base/netpoll"
 	"sublet.example/sublet/internal/base/recent"
+	"sublet.example/sublet/internal/base/share"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
@@ -62,8 +64,7 @@ type Options struct {
 
 	Store *store.Store // Where agents put their containers' output. Nil means nowhere.
 
-	MaxLinks int           // Zero means DefaultMaxLinks.
-	MaxLease time.Duration // As in [broker.Config].
+	MaxLinks int // Zero means DefaultMaxLinks.
 	// Grace is how long the broker may take to move its agents to others once Run's context ends.
 	// With none, it stops as a crash would.
 	Grace      time.Duration
@@ -107,6 +108,7 @@ type server struct {
 	opts    Options
 	log     *slog.Logger
 	began   time.Time
+	clock   func() mono.Time // Nil means mono.Now.
 	ledger  *member.Client
 	peers   *peers
 	metrics *instruments
@@ -119,11 +121,10 @@ type server struct {
 
 	storeFault atomic.Pointer[error] // Of the last look at the store.
 
-	allowances  map[pki.Role]allowance
-	specBytes   *semaphore.Weighted
-	changing    chan struct{} // Holds the turn to change the policy.
-	routes      recent.Map[container.ID, route]
-	outputReads atomic.Int32 // Under way, and not waiting for output.
+	allowances allowances
+	specBytes  *share.Bound
+	changing   chan struct{} // Holds the turn to change the policy.
+	routes     recent.Map[container.ID, route]
 
 	liveUsage nodeReplies[link.UsageReply]
 	logChunks nodeReplies[link.LogChunk]
@@ -134,6 +135,8 @@ type server struct {
 	warnings    *rate.Limiter
 	informed    chan struct{} // Closed once the ledger has said which certificates are revoked.
 	leaving     atomic.Bool
+	// peerHasLedger is what the others said when this broker last asked, in an outage.
+	peerHasLedger atomic.Bool
 
 	mu      sync.Mutex
 	core    *broker.Core
@@ -141,6 +144,9 @@ type server struct {
 	alarmAt mono.Time
 	ends    map[string]uint64 // By reason.
 	revoked ledger.Revoked    // What the credentials have been told.
+
+	overload overload
+	turns    turns
 }
 
 // Run serves until ctx ends, and then for at most Options.Grace. It does not wait for the ledger before it listens.
@@ -168,12 +174,13 @@ func Run(ctx context.Context, opts Options) error {
 		group.Go(func() error { return s.watchStore(life) })
 	}
 	calls := s.openPort()
-	group.Go(func() error { return s.serveHTTP(life, operatorListener{calls}, s.apiHandler()) })
+	group.Go(func() error { return s.serveHTTP(life, calls, s.apiHandler()) })
 	group.Go(func() error { return s.keepTime(life) })
 	group.Go(func() error { return s.keepLinksThroughOutages(life) })
 	group.Go(func() error { return s.keepBalance(life) })
 	group.Go(func() error { return s.borrowRevoked(life) })
 	group.Go(func() error { return s.tellRevoked(life) })
+	group.Go(func() error { return s.shareRecords(life) })
 	group.Go(func() error { return s.keepHistory(life) })
 	if opts.Metrics != nil {
 		group.Go(func() error { return metrics.Serve(life, opts.Metrics, s.ready, s.metrics.collectors(s)...) })
@@ -199,27 +206,40 @@ func closeListeners(opts Options) {
 func newServer(life context.Context, opts Options, client *member.Client) *server {
 	s := &server{
 		opts: opts, log: opts.Logger, began: time.Now(), ledger: client, peers: newPeers(&opts),
-		metrics: newInstruments(), allowances: newAllowances(), specBytes: semaphore.NewWeighted(maxSpecBytes), changing: make(chan struct{}, 1),
+		metrics: newInstruments(), specBytes: share.New(maxSpecBytes), changing: make(chan struct{}, 1),
 		spares: newSpares(opts.MaxLinks), informed: make(chan struct{}),
 		warnings: rate.NewLimiter(1, 20), ends: map[string]uint64{},
 	}
 	if opts.Pages == nil {
 		s.opts.Pages = s.console()
 	}
+	s.turns.byPool = map[string]*semaphore.Weighted{}
+	s.prepareForOverload(netpoll.Backlog, client.ReachesAll)
 	self := api.Broker{Name: opts.Name, Address: opts.Address}
-	s.core = broker.New(broker.Config{Self: self, MaxLinks: opts.MaxLinks, MaxLease: opts.MaxLease, Pace: broker.DefaultPace, Warn: s.warnSpares}, func(b *ledger.Batch) {
+	s.core = broker.New(broker.Config{Self: self, MaxLinks: opts.MaxLinks, Pace: broker.DefaultPace, Warn: s.warnSpares}, func(b *ledger.Batch) {
 		go s.commit(life, b)
 	})
 	s.alarm = time.AfterFunc(math.MaxInt64, func() { s.with(func(mono.Time) { s.alarmAt = 0 }) })
 	return s
 }
 
+func (s *server) now() mono.Time {
+	if s.clock != nil {
+		return s.clock()
+	}
+	return mono.Now()
+}
+
 // with gives the core to f, and then lets it send what has become due.
 func (s *server) with(f func(now mono.Time)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := mono.Now()
+	now := s.now()
 	f(now)
+	s.flushLocked(now)
+}
+
+func (s *server) flushLocked(now mono.Time) {
 	s.core.Flush(now)
 	if at := s.core.FlushAt(); at != s.alarmAt {
 		if s.alarmAt = at; at == 0 {
@@ -247,6 +267,7 @@ func (s *server) commit(ctx context.Context, b *ledger.Batch) {
 		s.with(func(now mono.Time) {
 			s.core.Led(leader)
 			s.core.Committed(now, b, result)
+			s.turns.wakeLocked()
 			if result.Tick != nil {
 				s.followRevocations(now)
 			}
@@ -280,21 +301,18 @@ func (s *server) keepTime(ctx context.Context) error {
 	ticker := time.NewTicker(broker.StepEvery)
 	defer ticker.Stop()
 	var told grant.ClusterID // The last that was said to have been rolled back.
-	var leaseProblem string
 	for was := broker.ErrUnavailable; ctx.Err() == nil; _, _ = await(ctx, ticker.C) {
 		var status broker.Status
 		s.with(func(now mono.Time) {
+			s.observeLoadLocked(now)
 			s.core.Step(now, s.opts.Wall())
+			s.turns.wakeLocked()
 			status = s.core.Status(now)
 		})
 		if status.SinceRollback > 0 && status.SinceRollback < rollbackShownFor && status.Cluster != told {
 			told = status.Cluster
 			s.log.Error("the ledger: " + rolledBack)
 		}
-		if status.LeaseProblem != leaseProblem && status.LeaseProblem != "" {
-			s.log.Error("the ledger: " + status.LeaseProblem)
-		}
-		leaseProblem = status.LeaseProblem
 		problem := status.NotReady
 		switch {
 		case problem == nil && was != nil:

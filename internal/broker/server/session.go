@@ -45,7 +45,7 @@ func (s schedulerAPI) OpenSessionStream(ctx context.Context, r *pb.OpenSessionRe
 }
 
 func (s schedulerAPI) open(ctx context.Context, r *pb.OpenSessionRequest) (api.Opened, error) {
-	if err := checkPool(ctx, r.GetPool()); err != nil {
+	if err := s.admitToPool(ctx, r.GetPool()); err != nil {
 		return api.Opened{}, err
 	}
 	var session api.Session
@@ -72,7 +72,7 @@ func (s schedulerAPI) Heartbeat(ctx context.Context, r *pb.HeartbeatRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	if err := checkPool(ctx, h.Session.Pool); err != nil {
+	if err := s.admitToPool(ctx, h.Session.Pool); err != nil {
 		return nil, err
 	}
 	var status broker.Status
@@ -103,8 +103,9 @@ func (s schedulerAPI) Stop(ctx context.Context, r *pb.StopRequest) (*pb.StopResp
 		return nil, err
 	}
 	results := make(chan broker.Stopped, len(ids))
-	s.with(func(now mono.Time) {
+	s.inPoolsTurn(ctx, session.Pool, min(len(ids), allocateChunk), func(now mono.Time) {
 		s.core.Stop(now, session, cursor, ids, why, func(_ int, result broker.Stopped) { results <- result })
+		s.flushLocked(now)
 	})
 	response := &pb.StopResponse{}
 	for range ids {

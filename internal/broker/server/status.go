@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -17,7 +16,6 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/broker/policy"
-	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/mono"
@@ -55,7 +53,7 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 	own := s.status()
 	if own.Strays {
 		response.LedgerProblems = append(response.LedgerProblems, fmt.Sprintf(
-			"it was restored or replaced, so no work starts for at least %v more, as containers that it has forgotten may still run; see the broker's --max-lease", own.StraysFor.Round(time.Second)))
+			"it was restored or replaced, so no work starts for at least %v more, as containers that it has forgotten may still run", own.StraysFor.Round(time.Second)))
 	}
 	if since := own.SinceRollback; since > 0 && since < rollbackShownFor {
 		response.LedgerProblems = append(response.LedgerProblems, rolledBack)
@@ -93,8 +91,7 @@ func (s *server) fleetStatus(ctx context.Context) *pb.GetStatusResponse {
 func (s *server) ownStatus() *pb.GetStatusResponse {
 	own := &pb.BrokerStatus{
 		Name: s.opts.Name, Zone: s.opts.Zone, Address: s.opts.Address, Ready: true, MaxLinks: uint32(s.opts.MaxLinks),
-		Uptime: durationpb.New(time.Since(s.began)), Leaving: s.leaving.Load(),
-		MaxLease: durationpb.New(cmp.Or(s.opts.MaxLease, ledger.DefaultMaxLease)),
+		Uptime: durationpb.New(time.Since(s.began)), Leaving: s.leaving.Load(), Shedding: s.shedding(),
 	}
 	response := &pb.GetStatusResponse{AnsweredBy: s.opts.Name, Brokers: []*pb.BrokerStatus{own}}
 	var status broker.Status
@@ -109,8 +106,8 @@ func (s *server) ownStatus() *pb.GetStatusResponse {
 	if err := s.ready(); err != nil {
 		own.Ready, own.Problem = false, err.Error()
 	}
-	if status.LeaseProblem != "" {
-		response.LedgerProblems = []string{status.LeaseProblem}
+	if status.LeaseLimit != 0 {
+		own.MaxLease = durationpb.New(status.LeaseLimit)
 	}
 	if status.Cluster != 0 {
 		response.Cluster = fmt.Sprintf("%016x", uint64(status.Cluster))
@@ -122,7 +119,7 @@ func (s *server) ownStatus() *pb.GetStatusResponse {
 }
 
 func poolTo(p broker.PoolView) *pb.Pool {
-	return &pb.Pool{
+	m := &pb.Pool{
 		Name: p.Name, Totals: totalsTo(p.Totals), SessionNumber: p.Session, SchedulerAlive: p.Alive,
 		Containers: uint32(p.Live), UnconfirmedEnds: p.Head - p.Confirmed, Ends: endsTo(p.Ended), Backlogged: p.Backlogged,
 		InPolicy: p.InPolicy, Cordoned: p.Rules.Cordon, Stopped: p.Rules.Stop, Halted: p.Halted,
@@ -130,6 +127,14 @@ func poolTo(p broker.PoolView) *pb.Pool {
 		Total:  apipb.ResourcesTo(grant.Resources(p.Rules.Total)),
 		HoldMs: uint32(p.Rules.Lease.Hold.Milliseconds()), ExpiryMs: uint32(p.Rules.Lease.Expiry.Milliseconds()),
 	}
+	coming := p.Windows
+	if len(coming) > 0 && coming[0].From == 0 {
+		m.Window, coming = apipb.WindowTo(coming[0]), coming[1:]
+	}
+	if len(coming) > 0 {
+		m.NextWindow = apipb.WindowTo(coming[0])
+	}
+	return m
 }
 
 func endsTo(t container.Tally) map[string]uint64 {
@@ -178,7 +183,7 @@ func totalsTo(t broker.Totals) *pb.Totals {
 	}
 	return &pb.Totals{
 		Nodes: uint32(t.Nodes), Capacity: to(t.Capacity), Services: to(t.Services), Requested: to(t.Requested), Batch: to(t.Batch),
-		Offer: to(t.Offer), Target: to(t.Target), Amount: to(t.Amount), Allocated: to(t.Allocated),
+		Offer: to(t.Offer), Target: to(t.Target), Amount: to(t.Amount), Allocated: to(t.Allocated), Unlent: to(t.Unlent),
 		NodesByPressure: addCounts(nil, t.ByPressure[:]), NodesByBound: byBound, Waiting: uint32(t.Waiting),
 		ProbedNodes: uint32(t.Harm.Probed), SlowNodes: uint32(t.Harm.Slow), HurtNodes: uint32(t.Harm.Hurt),
 		UnmeasuredNodes: uint32(t.Harm.Unmeasured),
@@ -200,7 +205,7 @@ func addCounts[N int32 | uint32](sum []uint32, more []N) []uint32 {
 func parts(t *pb.Totals) map[string]*pb.Resources {
 	return map[string]*pb.Resources{
 		"capacity": t.GetCapacity(), "services": t.GetServices(), "requested": t.GetRequested(), "batch": t.GetBatch(),
-		"offer": t.GetOffer(), "target": t.GetTarget(), "amount": t.GetAmount(), "allocated": t.GetAllocated(),
+		"offer": t.GetOffer(), "target": t.GetTarget(), "amount": t.GetAmount(), "allocated": t.GetAllocated(), "unlent": t.GetUnlent(),
 	}
 }
 
@@ -220,8 +225,7 @@ func addTotals(sum, t *pb.Totals) {
 	}
 	more := parts(t)
 	for name, r := range parts(sum) {
-		r.CpuMillis += more[name].GetCpuMillis()
-		r.MemoryBytes += more[name].GetMemoryBytes()
+		addResources(r, more[name])
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/api/apipb"
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/pki"
@@ -27,7 +26,7 @@ const (
 	deleterChoice = 64
 )
 
-var errNoDeleter = connect.NewError(connect.CodeUnavailable, errors.New("only agents delete from the store, and this broker has none of 0.4.0 or later"))
+var errNoDeleter = connect.NewError(connect.CodeUnavailable, errors.New("only agents delete from the store, and this broker has none"))
 
 // DeleteCheckpoints needs no session: whoever may set a key can already delete its checkpoint, with a container that exits with 0.
 func (s schedulerAPI) DeleteCheckpoints(ctx context.Context, r *pb.DeleteCheckpointsRequest) (*pb.DeleteCheckpointsResponse, error) {
@@ -102,7 +101,7 @@ func (s *server) anyDeleter() *agent {
 	var able []*agent
 	s.with(func(mono.Time) {
 		for node := range s.core.Nodes() {
-			if a, here := node.Conn.(*agent); here && node.Level >= grant.Level040 {
+			if a, here := node.Conn.(*agent); here {
 				able = append(able, a)
 			}
 			if len(able) == deleterChoice {

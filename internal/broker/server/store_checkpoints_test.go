@@ -39,10 +39,10 @@ func TestABrokerHasAnAgentDeleteTheCheckpointsThatItStillFinds(t *testing.T) {
 
 	// join returns once the node serves. It beats until the test ends, and passes on what it is told to delete.
 	told := make(chan string, 1)
-	join := func(node string, level grant.Level) {
+	join := func(node string) {
 		conn := wire.NewConn(must(dialLink(t.Context(), c.ca.Credentials(pki.Node, node, pki.AnyPool), b.Address)))
 		t.Cleanup(func() { conn.Close() })
-		conn.Send(wire.Message{Hello: &link.Hello{Node: node, Machine: node, Incarnation: 1, Attempt: 1, Capacity: capacity, Level: level}})
+		conn.Send(wire.Message{Hello: &link.Hello{Node: node, Machine: node, Incarnation: 1, Attempt: 1, Capacity: capacity, Level: grant.CurrentLevel}})
 		go func() {
 			for m, err := conn.Receive(); err == nil; m, err = conn.Receive() {
 				switch {
@@ -55,9 +55,8 @@ func TestABrokerHasAnAgentDeleteTheCheckpointsThatItStillFinds(t *testing.T) {
 		}()
 		c.eventually(node+" serves", func() bool { return errOf(s.GetGrant(t.Context(), &pb.GetGrantRequest{Node: node})) == nil })
 	}
-	join("old", grant.Level030)
-	equal(t, "with only an older agent", connect.CodeOf(errOf(ask("gone", "left"))), connect.CodeUnavailable)
-	join("new", grant.Level040)
+	equal(t, "with no agent", connect.CodeOf(errOf(ask("gone", "left"))), connect.CodeUnavailable)
+	join("new")
 	equal(t, "pending", must(ask("gone", "left")), "left")
 	equal(t, "the order", <-told, "new: left")
 	must(0, shared.DeleteCheckpoint(t.Context(), "default", "left"))

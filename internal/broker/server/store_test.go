@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/link"
@@ -25,7 +26,7 @@ func TestABrokerTellsAnAgentWhichStoreItReads(t *testing.T) {
 	c.schedule(b)
 	conn := wire.NewConn(must(dialLink(t.Context(), c.ca.Credentials(pki.Node, "n"), b.Address)))
 	defer conn.Close()
-	conn.Send(wire.Message{Hello: &link.Hello{Node: "n", Machine: "m", Incarnation: 1, Attempt: 1, Capacity: capacity}})
+	conn.Send(wire.Message{Hello: &link.Hello{Node: "n", Machine: "m", Incarnation: 1, Attempt: 1, Capacity: capacity, Level: grant.CurrentLevel}})
 	equal(t, "ahead of the welcome", *must(conn.Receive()).StoreSeen, link.StoreSeen{})
 	report := link.Report{Epoch: must(conn.Receive()).Welcome.Epoch, Whole: true, Beat: true}
 	must(0, shared.Check(t.Context()))
@@ -61,7 +62,7 @@ func TestABrokerThatStartsWithItsMountFailedNamesTheLedgersStore(t *testing.T) {
 		c.eventually("it names a store", func() bool {
 			conn := wire.NewConn(must(dialLink(t.Context(), c.ca.Credentials(pki.Node, "n"), b.Address)))
 			defer conn.Close()
-			conn.Send(wire.Message{Hello: &link.Hello{Node: "n", Machine: "m", Incarnation: 1, Attempt: 1, Capacity: capacity}})
+			conn.Send(wire.Message{Hello: &link.Hello{Node: "n", Machine: "m", Incarnation: 1, Attempt: 1, Capacity: capacity, Level: grant.CurrentLevel}})
 			id = must(conn.Receive()).StoreSeen.ID
 			return id != ""
 		})

@@ -33,11 +33,24 @@ func TestNoCopyThatAProxyDeliversLateUndoesAStopOrACordon(t *testing.T) {
 	behind := rpc.NewOperatorServiceClient(between, direct.url, ticket.Option())
 	must(behind.SetStop(ctx, &pb.SetStopRequest{Stop: new(false)}))
 	must(behind.Uncordon(ctx, &pb.UncordonRequest{Nodes: []string{"n"}}))
-	_, _ = rpc.NewOperatorServiceClient(between, direct.url).SetStop(ctx, &pb.SetStopRequest{Stop: new(false)}) // It takes no tickets.
+	ticketless := rpc.NewOperatorServiceClient(between, direct.url)
+	_, _ = ticketless.SetStop(ctx, &pb.SetStopRequest{Stop: new(false)})
+	_, _ = ticketless.Uncordon(ctx, &pb.UncordonRequest{Nodes: []string{"n"}})
 	must(direct.SetStop(ctx, &pb.SetStopRequest{Stop: new(true)}))
 	must(direct.Cordon(ctx, &pb.CordonRequest{Nodes: []string{"n"}}))
 	for _, late := range between.copies {
 		read(c.as(c.brokers[0], pki.Operator).http.Do(late)) // On a new connection, whose caller waits.
 		equal(t, "what is closed", len(c.closures(direct)), 2)
+	}
+}
+
+func TestAStopTakesOneCallWithNoTicketHoweverOftenItIsResumed(t *testing.T) {
+	c, ctx := newCluster(t, 2), t.Context()
+	direct, other := c.as(c.brokers[0], pki.Operator), c.as(c.brokers[1], pki.Operator)
+	ticketless := rpc.NewOperatorServiceClient(direct.http, direct.url)
+	for range 3 {
+		must(other.SetStop(ctx, &pb.SetStopRequest{Stop: new(false)}))
+		must(ticketless.SetStop(ctx, &pb.SetStopRequest{Stop: new(true)}))
+		equal(t, "what is closed", len(c.closures(direct)), 1)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"sublet.example/sublet/api/apipb"
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
@@ -45,11 +44,8 @@ func (s *server) liveUsageOn(ctx context.Context, r *pb.ListLiveUsageRequest) (*
 		guests = s.core.GuestsOn(r.GetNode())
 	})
 	a, here := view.Conn.(*agent)
-	switch {
-	case !here:
+	if !here {
 		return findOne(ctx, s, func(ctx context.Context, p *peer) (*pb.ListLiveUsageResponse, error) { return p.ListLiveUsage(ctx, r) })
-	case view.Level < grant.Level040: // It would never answer.
-		return &pb.ListLiveUsageResponse{Pool: view.Pool, TooOld: true}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, fanOutTimeout)
 	defer cancel()

@@ -21,7 +21,7 @@ const (
 	// feedChunk bounds the nodes in one message, and so how long a shrink waits behind one.
 	feedChunk = 512
 	// feedGap is the pause after a message that emptied the feed. Changes that come meanwhile share the next.
-	feedGap = 20 * time.Millisecond
+	feedGap = 5 * time.Millisecond
 	// feedSilence is how long a peer's feed may be silent before its grants are closed.
 	feedSilence = 3 * time.Second
 	// rewatchAfter is the pause before a peer's feed is asked for again.
@@ -29,7 +29,7 @@ const (
 )
 
 func (s schedulerAPI) WatchGrants(ctx context.Context, r *pb.WatchGrantsRequest, stream *connect.ServerStream[pb.WatchGrantsResponse]) error {
-	if err := checkPool(ctx, r.GetPool()); err != nil {
+	if err := s.admitToPool(ctx, r.GetPool()); err != nil {
 		return err
 	}
 	watchers := s.allowance(ctx).watchers
@@ -107,7 +107,7 @@ func (s *server) watchFleet(ctx context.Context, pool string, send func(api.Feed
 				}
 			}
 			feed := merged.add("", n.feed)
-			feed.Brokers = n.feed.Brokers
+			feed.Brokers, feed.Calendar = n.feed.Brokers, n.feed.Calendar
 			out = append(out, feed)
 		case following[n.from] == nil:
 		case n.lost:

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -21,11 +22,11 @@ import (
 type agentCmd struct {
 	daemon.Settings
 
-	Run    agentRunCmd    `cmd:"" default:"withargs" help:"Lend this machine. It is what 'sublet agent' does."`
+	Run    agentRunCmd    `cmd:"" default:"withargs" nohup:"" help:"Lend this machine. It is what 'sublet agent' does."`
 	Status agentStatusCmd `cmd:"" help:"Show how this machine's capacity becomes its grant. It needs no broker."`
 	Off    agentOffCmd    `cmd:"" usual-config:"/etc/sublet/agent.yaml" help:"Stop lending this machine, and evict its batch. It holds across a restart."`
 	On     agentOnCmd     `cmd:"" usual-config:"/etc/sublet/agent.yaml" help:"Undo 'off'."`
-	Remove agentRemoveCmd `cmd:"" usual-config:"/etc/sublet/agent.yaml" help:"Kill this machine's batch, and remove the agent's cgroups and files."`
+	Remove agentRemoveCmd `cmd:"" usual-config:"/etc/sublet/agent.yaml" help:"Kill this machine's batch, and remove the agent's cgroups, files and network rules."`
 }
 
 // nodeError gives a bad setting its exit code.
@@ -45,6 +46,10 @@ type agentRunCmd struct {
 
 func (c *agentRunCmd) Run(ctx context.Context, log *slog.Logger, agent *agentCmd) error {
 	daemon.StaySmall()
+	defer logStop(ctx, log)()
+	if !c.Observe { // The reader of its log may go with a terminal.
+		cli.SurviveBrokenPipe()
+	}
 	options := daemon.Options{Log: log}
 	switch {
 	case c.Observe:
@@ -59,6 +64,17 @@ func (c *agentRunCmd) Run(ctx context.Context, log *slog.Logger, agent *agentCmd
 		return supervise(ctx, log, self, append(os.Args[1:], "--supervised")...)
 	}
 	return nodeError(daemon.Run(ctx, &agent.Settings, options))
+}
+
+// logStop logs the signal that ends ctx, as soon as it does. The function that it returns waits for a line that is due.
+func logStop(ctx context.Context, log *slog.Logger) (wait func()) {
+	say := sync.OnceFunc(func() { log.Info("the agent is stopping", "signal", fmt.Sprint(cli.EndedBy(ctx))) })
+	stop := context.AfterFunc(ctx, say)
+	return func() {
+		if stop(); ctx.Err() != nil {
+			say()
+		}
+	}
 }
 
 type agentStatusCmd struct {
@@ -101,7 +117,12 @@ func (agentOnCmd) Run(call *kong.Context, agent *agentCmd) error { return agent.
 
 type agentRemoveCmd struct{}
 
-func (agentRemoveCmd) Run(agent *agentCmd) error { return nodeError(daemon.Remove(&agent.Settings)) }
+func (agentRemoveCmd) Run(agent *agentCmd) error {
+	if err := daemon.Remove(&agent.Settings); err != nil {
+		return nodeError(err)
+	}
+	return nodeError(daemon.RemoveNetwork(&agent.Settings))
+}
 
 type doctorCmd struct {
 	daemon.Settings

@@ -27,14 +27,15 @@ type kubeTokensCmd struct {
 	config.Certs
 	apiServer
 
-	CADir         string        `name:"ca-dir" default:"/var/lib/sublet/authority" placeholder:"DIR" help:"The CA's folder (default: ${default})."`
-	Authority     string        `default:"127.0.0.1:7402" placeholder:"HOST:PORT" help:"Where that folder's 'sublet pki serve' renews the operator's certificate (default: ${default})."`
-	Listen        string        `default:":7403" placeholder:"HOST:PORT" help:"Where to serve (default: ${default})."`
-	ServingCerts  string        `default:"/etc/sublet/serving" placeholder:"DIR" help:"A folder with tls.crt and tls.key for the name tokens.sublet.invalid (default: ${default})."`
-	Namespace     string        `default:"sublet" help:"The chart's namespace, in every cluster."`
-	Pool          string        `default:"default" help:"This cluster's pool."`
-	OtherClusters string        `placeholder:"DIR" help:"A folder with a kubeconfig for each other cluster, under the name of its pool."`
-	Found         []member.Peer `placeholder:"NAME=HOST:PORT" help:"Found the ledger on these members, once in the life of the CA's folder."`
+	CADir         string            `name:"ca-dir" default:"/var/lib/sublet/authority" placeholder:"DIR" help:"The CA's folder (default: ${default})."`
+	Authority     string            `default:"127.0.0.1:7402" placeholder:"HOST:PORT" help:"Where that folder's 'sublet pki serve' renews the operator's certificate (default: ${default})."`
+	Listen        string            `default:":7403" placeholder:"HOST:PORT" help:"Where to serve (default: ${default})."`
+	ServingCerts  string            `default:"/etc/sublet/serving" placeholder:"DIR" help:"A folder with tls.crt and tls.key for the name tokens.sublet.invalid (default: ${default})."`
+	Namespace     string            `default:"sublet" help:"The chart's namespace, in every cluster."`
+	Pool          string            `default:"default" help:"This cluster's pool."`
+	OtherClusters string            `placeholder:"DIR" help:"A folder with a kubeconfig for each other cluster, under the name of its pool."`
+	Found         []member.Peer     `placeholder:"NAME=HOST:PORT" help:"Found the ledger on these members, once in the life of the CA's folder."`
+	MaxLease      member.LeaseLimit `default:"30s" placeholder:"TIME" help:"With --found, as for 'sublet ledger found' (default: ${default})."`
 }
 
 func (*kubeTokensCmd) Help() string {
@@ -149,7 +150,7 @@ func (c *kubeTokensCmd) found(ctx context.Context, operator *pki.Credentials) er
 	defer ledger.Close()
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if err := ledger.Found(ctx); err != nil && !errors.Is(err, raftlog.ErrFounded) {
+	if err := ledger.Found(ctx, c.MaxLease); err != nil && !errors.Is(err, raftlog.ErrFounded) {
 		return err
 	}
 	return maybe.WriteFile(mark, nil, 0o600)

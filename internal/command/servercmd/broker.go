@@ -19,7 +19,6 @@ import (
 	"sublet.example/sublet/internal/base/metrics"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/broker/server"
-	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/pki/authority"
 )
@@ -28,28 +27,12 @@ type brokerCmd struct {
 	config.Certs
 	memberFlags
 	bucket.Flags
-	leaseBound
 
 	NoMember  bool          `help:"Be a broker only, with no disk."`
 	Listen    string        `default:":7400" placeholder:"HOST:PORT" help:"Where to serve agents and the API (default: ${default})."`
 	Advertise string        `placeholder:"HOST:PORT" help:"Where others reach that port (default: the host of --listen, or of its member, or the machine's name)."`
 	MaxLinks  *int          `placeholder:"N" help:"The most nodes to take. It needs 2,000 more open files than that (default: 18000, or as many as the limit on open files allows)."`
 	Grace     time.Duration `default:"10s" placeholder:"TIME" help:"How long a shutdown may take to move agents to other brokers (default: ${default})."`
-}
-
-type leaseBound struct {
-	MaxLease *time.Duration `placeholder:"TIME" help:"The longest lease that a policy may give, from 30s to 10m. After a restore of the ledger, no work starts for that long. Set it alike everywhere (default: 30s)."`
-}
-
-// maxLease returns zero if the flag is not set.
-func (b leaseBound) maxLease() (time.Duration, error) {
-	switch {
-	case b.MaxLease == nil:
-		return 0, nil
-	case *b.MaxLease < ledger.DefaultMaxLease || *b.MaxLease > ledger.MaxLease:
-		return 0, fmt.Errorf("--max-lease: must be from %v to %v", ledger.DefaultMaxLease, ledger.MaxLease)
-	}
-	return *b.MaxLease, nil
 }
 
 func (*brokerCmd) Help() string {
@@ -87,9 +70,6 @@ func (c *brokerCmd) options(log *slog.Logger) (o server.Options, self member.Pee
 	o = server.Options{Zone: c.Zone, Members: c.Members, Grace: c.Grace, Logger: log}
 	if o.MaxLinks, err = c.maxLinks(); err != nil {
 		return o, self, fmt.Errorf("--max-links: %w", err)
-	}
-	if o.MaxLease, err = c.maxLease(); err != nil {
-		return o, self, err
 	}
 	if o.Store, err = c.Open(); err != nil {
 		return o, self, err

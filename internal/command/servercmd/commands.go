@@ -14,6 +14,7 @@ type Commands struct {
 	Scheduler    schedulerCmd    `cmd:"" help:"Run the batch scheduler of a pool."`
 	Ledger       ledgerCmd       `cmd:"" help:"Run and operate the ledger's members."`
 	ConvertQueue convertQueueCmd `cmd:"" help:"Convert a queue that release 0.1.0 stored, so that a scheduler can start from it."`
+	ConvertStore convertStoreCmd `cmd:"" help:"Record a checksum for each checkpoint that a release before 0.5.0 saved, so that its task can go on from it."`
 
 	Complete cli.CompleteCmd `cmd:"" hidden:""`
 }

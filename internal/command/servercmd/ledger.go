@@ -136,6 +136,7 @@ func (c *ledgerServeCmd) Run(ctx context.Context, log *slog.Logger) error {
 
 type ledgerFoundCmd struct {
 	ledgerCaller
+	MaxLease member.LeaseLimit `default:"30s" placeholder:"TIME" help:"The longest lease that a policy may ever give, from 30s to 10m. It can't be changed. After a restore, no work starts for that long (default: ${default})."`
 }
 
 func (*ledgerFoundCmd) Help() string {
@@ -144,7 +145,7 @@ func (*ledgerFoundCmd) Help() string {
 
 func (c *ledgerFoundCmd) Run(ctx context.Context) error {
 	return c.call(ctx, func(ctx context.Context, client *member.Client) error {
-		err := client.Found(ctx)
+		err := client.Found(ctx, c.MaxLease)
 		if errors.Is(err, raftlog.ErrFounded) {
 			return say(nil, "There is a cluster already. Nothing was changed.")
 		}

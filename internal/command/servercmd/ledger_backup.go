@@ -53,7 +53,6 @@ func (c *ledgerBackupCmd) Run(ctx context.Context) error {
 
 type ledgerRestoreCmd struct {
 	ledgerFolder
-	leaseBound
 	File string `arg:"" type:"existingfile" help:"A backup."`
 }
 
@@ -63,10 +62,6 @@ func (*ledgerRestoreCmd) Help() string {
 }
 
 func (c *ledgerRestoreCmd) Run() error {
-	maxLease, err := c.maxLease()
-	if err != nil {
-		return badInput(err)
-	}
 	self, err := c.self()
 	if err != nil {
 		return err
@@ -83,7 +78,8 @@ func (c *ledgerRestoreCmd) Run() error {
 	if err := broker.Migrate(backup, time.Now()); err != nil {
 		notify(fmt.Sprintf("any stops, cordons and drains of 0.1.0 stay in the policy's text: %v", err))
 	}
-	cluster, err := member.Restore(c.Data, self.Name, c.Members, backup, cmp.Or(maxLease, ledger.DefaultMaxLease))
+	cluster, err := member.Restore(c.Data, self.Name, c.Members, backup)
 	return say(err, "Restored into %s, as cluster %016x. Start the other members with empty folders.\n"+
-		"No work starts until the brokers' --max-lease has passed, as forgotten containers may still run.", c.Data, uint64(cluster))
+		"No work starts for %v, as forgotten containers may still run.",
+		c.Data, uint64(cluster), ledger.ForerunnerGoneAfter(cmp.Or(backup.LeaseLimit(), ledger.MaxLease)).Round(time.Second))
 }

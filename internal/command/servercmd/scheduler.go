@@ -3,6 +3,7 @@ package servercmd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,7 +16,9 @@ import (
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/metrics"
 	"sublet.example/sublet/internal/base/store/bucket"
+	"sublet.example/sublet/internal/base/textfile"
 	"sublet.example/sublet/internal/batch/queue/server"
+	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/internal/pki/authority"
 	"sublet.example/sublet/internal/raftlog"
 )
@@ -32,9 +35,32 @@ type schedulerCmd struct {
 
 	InputQuota string `default:"512Gi" placeholder:"SIZE" help:"The most that one team's inputs may take of the store (default: ${default})."`
 
+	SecretsKey     []string `placeholder:"FILE" help:"The key that encrypts secrets: 64 hex digits, the same on every scheduler of the pool. To change it, give NEW,OLD. Without it no secret can be set."`
+	LostSecretsKey string   `placeholder:"ID" help:"Delete the secrets that were encrypted with this key, of which no copy is left, and keep the tasks. It needs a new --secrets-key."`
+
 	Replicas []raftlog.Peer `placeholder:"NAME=HOST:PORT" help:"The pool's three or five schedulers, this one included, which each keep a copy of the queue. Without it there is one copy."`
 	Name     string         `help:"Which of --replicas this is. The default is the name in its certificate."`
 	Zone     string         `placeholder:"NAME" help:"Its zone. 'sublet schedulers' says what the loss of each would cost."`
+}
+
+func (c *schedulerCmd) keyring() (store.Keyring, error) {
+	const maxKeyFile = 1 << 10
+	keys := store.Keyring{Lost: store.KeyID(c.LostSecretsKey)}
+	for _, path := range c.SecretsKey {
+		text, err := textfile.Read(path, maxKeyFile)
+		if err != nil {
+			return keys, fmt.Errorf("--secrets-key: %w", err)
+		}
+		key, err := store.ParseKey(text)
+		if err != nil {
+			return keys, fmt.Errorf("--secrets-key: %s %w", path, err)
+		}
+		keys.Keys = append(keys.Keys, key)
+	}
+	if keys.Lost != "" && len(keys.Keys) == 0 {
+		return keys, errors.New("--lost-secrets-key: give a new --secrets-key too")
+	}
+	return keys, nil
 }
 
 func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
@@ -47,7 +73,12 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil || quota <= 0 {
 		return badInput(fmt.Errorf("--input-quota: %q must be a size above zero, such as 512Gi", c.InputQuota))
 	}
+	keys, err := c.keyring()
+	if err != nil {
+		return badInput(err)
+	}
 	options := server.Options{
+		SecretsKeys: keys,
 		InputQuota:  quota,
 		Dir:         c.Data,
 		Client:      client.Options{Pool: c.Pool, Brokers: c.Brokers, TLS: credentials.ClientTLS(), Standby: c.Standby},

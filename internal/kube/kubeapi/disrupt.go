@@ -42,7 +42,7 @@ func (c *Client) Disrupt(ctx context.Context, namespace, name string, uid types.
 // would count the deletion as a failure.
 func (c *Client) DisruptUnlessDone(ctx context.Context, namespace, name string, uid types.UID, why container.End) error {
 	return c.whileUnfinished(ctx, namespace, name, uid, func(pod *corev1.Pod) error {
-		if workDone(pod) {
+		if WorkDone(pod) {
 			return nil
 		}
 		return c.disruptVersion(ctx, pod, why)
@@ -85,8 +85,10 @@ func (c *Client) disruptVersion(ctx context.Context, pod *corev1.Pod, why contai
 const (
 	// Killed says that its node killed it for passing a bound of its own.
 	Killed corev1.PodConditionType = "sublet.example/Killed"
-	// Exited says that it has ended by itself, and that its kubelet is late with the result.
+	// Exited says that it has ended by itself, or that all but its sidecars have succeeded, and that its kubelet is late with the result.
 	Exited corev1.PodConditionType = "sublet.example/Exited"
+	// RunsEnded names, in its message, runs of its containers that its node had seen end before any deletion.
+	RunsEnded corev1.PodConditionType = "sublet.example/RunsEnded"
 	// NoResult says that its kubelet has told of an end for good which is not the pod's own doing, and which was held back.
 	NoResult corev1.PodConditionType = "sublet.example/NoResult"
 )

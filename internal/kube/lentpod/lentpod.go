@@ -3,6 +3,7 @@
 package lentpod
 
 import (
+	"strings"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -53,5 +54,37 @@ const AwaitsPeersLabel = "awaits-peers"
 // runtime tells its plugins of no restart policy.
 const UntilSuccessAnnotation = "sublet.example/until-success"
 
+// WorkAnnotation tells the node which containers' exits can finish a pod, as NAME=ROLE with commas between. It names no sidecar. A
+// pod that never finishes by itself has none.
+const WorkAnnotation = "sublet.example/work"
+
+// Role is what a container's exit means for its pod.
+type Role string
+
+// A pod has finished once each container that is Once has exited and each that is Retried has succeeded, or one that is Init has failed.
+const (
+	Init    Role = "init"
+	Once    Role = "once"
+	Retried Role = "retried"
+)
+
+// ParseWork returns the roles in a [WorkAnnotation], by the containers' names.
+func ParseWork(annotation string) map[string]Role {
+	work := map[string]Role{}
+	for entry := range strings.SplitSeq(annotation, ",") {
+		if name, role, ok := strings.Cut(entry, "="); ok {
+			work[name] = Role(role)
+		}
+	}
+	return work
+}
+
 // LastOutputAnnotation, with the value "true", lets the end of a killed pod's output go into an event. More people may read events than logs.
 const LastOutputAnnotation = "sublet.example/last-output"
+
+// The webhook moves a container's ephemeral-storage limit, and the sizeLimit of an emptyDir on disk, to an annotation whose key is one of
+// these and that one's name. The node then kills for it, and the kubelet does not.
+const (
+	DiskLimitPrefix = "ephemeral-storage.sublet.example/"
+	SizeLimitPrefix = "size-limit.sublet.example/"
+)

@@ -19,7 +19,7 @@ func TestArgo(t *testing.T) {
 	if argo == "" {
 		t.Skip("this test needs Argo Workflows; .ci/pods builds it, and runs the test")
 	}
-	r := Start(t, Options{Driver: "cgroupfs"})
+	r := Start(t, Options{})
 	checkout := startService(r, "checkout", 500, 2600)
 	executor := r.AddImage("argoexec", []string{"argoexec"}, r.Base,
 		linuxtest.Layer(t, linuxtest.Entry{Name: "bin/argoexec", Content: r.read(argo, "bin/argoexec"), Mode: 0o755}))

@@ -102,7 +102,7 @@ func (a *audit) expectServiceRestarts(want int) {
 }
 
 func auditedRig(t *testing.T) *Rig {
-	return Start(t, Options{Packaged: true, Driver: *driver, CPUs: 8})
+	return Start(t, Options{Packaged: true, CPUs: 8})
 }
 
 // TestAudit holds lent pods to the four promises. journal/designs/auditing-lent-pods.md says which check stands for which.

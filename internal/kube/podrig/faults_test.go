@@ -44,7 +44,7 @@ func cut(from string, gate *netfault.Gate, lasts, goneBy time.Duration) fault {
 }
 
 func TestFaultsOfTheNode(t *testing.T) {
-	r := Start(t, Options{Packaged: true, Driver: *driver})
+	r := Start(t, Options{Packaged: true})
 	suffer(r, r.kill("sublet-agent"), r.kill("sublet-keeper"), r.kill("sublet-nri"), r.kill("kubelet"), r.kill("containerd"),
 		fault{name: "a reload of systemd", begin: func() { r.Guest("systemctl daemon-reload") }, mend: func() {}},
 		r.pause("sublet-nri", longer, 0), r.pause("kubelet", longer, 0),
@@ -53,7 +53,7 @@ func TestFaultsOfTheNode(t *testing.T) {
 
 func TestFaultsAroundTheNode(t *testing.T) {
 	const withNoScheduler = 38 * time.Second
-	r := Start(t, Options{Packaged: true, Driver: *driver})
+	r := Start(t, Options{Packaged: true})
 	adapter := func(signal syscall.Signal) func() { return func() { r.Adapter.Signal(signal) } }
 	suffer(r, fault{name: "a power cut", begin: r.PowerCut, mend: func() {}},
 		cut("the brokers", r.ToBrokers, longest, grant.DefaultLease.Expiry), cut("the API server", r.ToAPIServer, longer, 0),

@@ -32,7 +32,7 @@ const Patience = 8 * time.Minute
 
 // Options is the rig to start. The zero value is a usual one.
 type Options struct {
-	Driver string      // The kubelet's cgroup driver: systemd, or cgroupfs.
+	Driver string      // The kubelet's cgroup driver: systemd, or cgroupfs, with which the node takes no lent pods.
 	Memory grant.Bytes // The guest's. Zero means 4 GiB.
 	// CPUs is the guest's. Zero means 12. The kubelet and containerd get four, so the node has some to lend even on a busy host.
 	CPUs int
@@ -95,12 +95,17 @@ func Start(t *testing.T, o Options) *Rig {
 	r.boot()
 	r.AwaitValue("node/"+Node, `.status.conditions[?(@.type=="Ready")].status`, "True")
 	if !r.Bare {
-		r.Await("the node to lend", func() bool {
-			status, _ := r.TryGuest("sublet agent status") // It fails until there is an agent.
-			return strings.Contains(status, "It is linked")
-		})
+		r.awaitLink()
 	}
 	return r
+}
+
+func (r *Rig) awaitLink() {
+	r.t.Helper()
+	r.Await("the node to lend", func() bool {
+		status, _ := r.TryGuest("sublet agent status") // It fails until there is an agent.
+		return strings.Contains(status, "It is linked")
+	})
 }
 
 // In returns the rig as a subtest sees it.

@@ -21,6 +21,7 @@ func TestSmall(t *testing.T) {
 		run  func()
 	}{
 		{"a Job outlasts a surge", func() { outlastSurge(w, checkout) }},
+		{"a success outlasts a drain while the kubelet and the runtime are down", func() { drainUnheard(newWitness(r)) }},
 		{"no lent container starts while the plugin is frozen", func() { freezePlugin(w) }},
 		{"the keeper outlives the agent's pod", func() { removeDaemonSet(w) }},
 	} {
@@ -64,6 +65,14 @@ func outlastSurge(w *witness, checkout *service) {
 	w.letFinish()
 	w.awaitComplete("big")
 	w.awaitNoPodGroups()
+}
+
+func drainUnheard(w *witness) {
+	throughAnOutage(w, "small", "kubelet containerd", finishers[:1], func() {
+		w.finish()
+		w.Operate("drain", Node, "--wait", "--within=0s")
+		w.Operate("uncordon", Node)
+	})
 }
 
 // restarter runs a pod whose container has the process nc, and is restarted if that dies. With the cluster's DNS, which the

@@ -99,8 +99,8 @@ func seeOwnFigures(w *witness) {
 }
 
 func passDiskLimit(w *witness) {
-	w.runOnce("hoarder", "", withLimits(w.container("main", 32, "fallocate -l 209715200 /tmp/file && say up; sleep 86400", ""), "ephemeral-storage: 50Mi"))
-	w.AwaitValue("pod/hoarder", ".status.reason", "Evicted")
+	w.runOnce("hoarder", "finalizers: [test/keep],", withLimits(w.container("main", 32, "fallocate -l 209715200 /tmp/file && say up; sleep 86400", ""), "ephemeral-storage: 50Mi"))
+	w.awaitEvent("hoarder", "OverDisk", "over its limit of 50Mi")
 	w.Await("its room to be free", func() bool { return !strings.Contains(w.Guest("ls /run/sublet/*/pods"), w.idOf("hoarder")) })
 }
 
@@ -150,7 +150,7 @@ func exitOnEviction(w *witness) {
 	all := resource.MustParse(w.Get("node/"+Node, ".status.allocatable.ephemeral-storage"))
 	most := fmt.Sprint("ephemeral-storage: ", all.Value()*6/10)
 	w.runOnce("displaced", "", withLimits(w.container("main", 32, quits, ""), most))
-	w.runOnce("overfull", "", withLimits(w.container("main", 32, quits, ""), "ephemeral-storage: 4Mi"))
+	w.runOnce("overfull", "finalizers: [test/keep],", withLimits(w.container("main", 32, quits, ""), "ephemeral-storage: 4Mi"))
 	w.Apply(`{apiVersion: v1, kind: Pod, metadata: {name: critical, labels: {sublet.example/lent: "false"}}, spec: {nodeName: ` + Node +
 		", priorityClassName: system-node-critical, containers: [" + withLimits(w.container("main", 16, "sleep 86400", ""), most) + "]}}")
 	endOf := func(name string) (end string) {
@@ -161,7 +161,7 @@ func exitOnEviction(w *witness) {
 		w.t.Error("a pod that its kubelet preempted has succeeded")
 	}
 	if endOf("overfull") != "Failed" {
-		w.t.Error("a pod that was evicted for its disk has succeeded")
+		w.t.Error("a pod that passed its limit on disk has succeeded")
 	}
 }
 

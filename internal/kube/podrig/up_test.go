@@ -17,7 +17,7 @@ import (
 
 var (
 	up       = flag.String("up", "", "bring a rig up, and write a script to this `file` that runs any command beside it")
-	driver   = flag.String("driver", "systemd", "with -up, and in the tests of faults: the kubelet's cgroup driver")
+	driver   = flag.String("driver", "systemd", "with -up: the kubelet's cgroup driver")
 	memory   = flag.Int("gib", 4, "with -up: the guest's memory")
 	packaged = flag.Bool("packaged", false, "with -up: run the agent from systemd, and not from the chart's DaemonSet")
 )

@@ -15,8 +15,9 @@ import (
 
 var errEvictionsUnknown = errors.New("the adapter has yet to list the cluster's events, which say whether the pod was evicted")
 
-// Evictions answers the API server's reviews of the success of a pod that has a limit on its disk. A kubelet that evicts a pod for
-// such a limit says so only in an event, if the pod then exits with 0. It is a [kubeapi.Sink] of those events.
+// Evictions answers the API server's reviews of the success of a pod whose spec still has a limit on its disk, since an adapter of
+// 0.5.0 admitted it. A kubelet that evicts a pod for such a limit says so only in an event, if the pod then exits with 0. It is a
+// [kubeapi.Sink] of those events.
 type Evictions struct {
 	mu    sync.Mutex
 	byPod map[evictedPod]*corev1.Event // Nil until the first list.

@@ -53,24 +53,44 @@ func (h Webhook) Lend(pod *corev1.Pod) error {
 		loosen(c.LivenessProbe)
 		loosen(c.StartupProbe)
 	}
-	noteUntilSuccess(pod)
-	if err := moveRequests(pod); err != nil {
+	notePolicies(pod)
+	pinReferences(pod)
+	if err := cmp.Or(moveRequests(pod), moveDiskLimits(pod)); err != nil {
 		return err
 	}
 	_, err := podspec.BuildLent(pod)
 	return err
 }
 
-func noteUntilSuccess(pod *corev1.Pod) {
-	var names []string
-	for _, c := range pod.Spec.Containers { // An init container runs again with each new sandbox, whatever its result.
-		policy := ptr.Deref(c.RestartPolicy, corev1.ContainerRestartPolicy(pod.Spec.RestartPolicy))
-		if policy == corev1.ContainerRestartPolicyOnFailure || policy == corev1.ContainerRestartPolicyNever {
-			names = append(names, c.Name)
+// notePolicies tells the node what the runtime does not: which containers are restarted, and when.
+func notePolicies(pod *corev1.Pod) {
+	policyOf := func(c corev1.Container) corev1.ContainerRestartPolicy {
+		return ptr.Deref(c.RestartPolicy, corev1.ContainerRestartPolicy(pod.Spec.RestartPolicy))
+	}
+	var untilSuccess, work []string
+	for _, c := range pod.Spec.InitContainers { // It is not untilSuccess: it runs again with each new sandbox, whatever its result.
+		if policyOf(c) == corev1.ContainerRestartPolicyNever {
+			work = append(work, c.Name+"="+string(lentpod.Init))
 		}
 	}
-	if delete(pod.Annotations, lentpod.UntilSuccessAnnotation); names != nil {
-		metav1.SetMetaDataAnnotation(&pod.ObjectMeta, lentpod.UntilSuccessAnnotation, strings.Join(names, ","))
+	roles := map[corev1.ContainerRestartPolicy]lentpod.Role{
+		corev1.ContainerRestartPolicyNever: lentpod.Once, corev1.ContainerRestartPolicyOnFailure: lentpod.Retried,
+	}
+	for _, c := range pod.Spec.Containers {
+		if role, ends := roles[policyOf(c)]; ends {
+			if len(c.RestartPolicyRules) > 0 {
+				role = lentpod.Retried
+			}
+			untilSuccess, work = append(untilSuccess, c.Name), append(work, c.Name+"="+string(role))
+		}
+	}
+	if len(untilSuccess) < len(pod.Spec.Containers) {
+		work = nil
+	}
+	for key, list := range map[string][]string{lentpod.UntilSuccessAnnotation: untilSuccess, lentpod.WorkAnnotation: work} {
+		if delete(pod.Annotations, key); list != nil {
+			metav1.SetMetaDataAnnotation(&pod.ObjectMeta, key, strings.Join(list, ","))
+		}
 	}
 }
 

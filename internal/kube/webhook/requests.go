@@ -36,7 +36,6 @@ func moveRequests(pod *corev1.Pod) error {
 	if whole.Memory > 0 {
 		fallback.Memory = 0
 	}
-	pinReferences(pod)
 	for path, c := range containers(spec) {
 		want := r.wanted(path+".resources", &c.Resources)
 		if _, moved := c.Resources.Requests[lentpod.Memory]; moved && spec.Resources != nil { // It may carry the pod's share, which is no limit.
@@ -114,14 +113,14 @@ func setNames(of *corev1.ResourceRequirements, lent grant.Resources) {
 	}
 }
 
-// pinReferences replaces each use of the downward API that would read a request as zero by what it would have read.
+// pinReferences replaces each use of the downward API that would read a request as zero, or miss a limit on disk, by what it would have read.
 func pinReferences(pod *corev1.Pod) {
 	for _, c := range containers(&pod.Spec) {
 		for i, variable := range c.Env {
 			if variable.ValueFrom == nil {
 				continue
 			}
-			if value, ok := requestAt(&pod.Spec, c.Name, variable.ValueFrom.ResourceFieldRef); ok {
+			if value, ok := movedAt(&pod.Spec, c.Name, variable.ValueFrom.ResourceFieldRef); ok {
 				c.Env[i] = corev1.EnvVar{Name: variable.Name, Value: value}
 			}
 		}
@@ -144,7 +143,7 @@ func pinReferences(pod *corev1.Pod) {
 // pinFiles goes through annotations, since such a file can't have a literal value.
 func pinFiles(pod *corev1.Pod, files []corev1.DownwardAPIVolumeFile) {
 	for i := range files {
-		if value, ok := requestAt(&pod.Spec, "", files[i].ResourceFieldRef); ok {
+		if value, ok := movedAt(&pod.Spec, "", files[i].ResourceFieldRef); ok {
 			key := "sublet.example/request-" + value
 			metav1.SetMetaDataAnnotation(&pod.ObjectMeta, key, value)
 			files[i].ResourceFieldRef, files[i].FieldRef = nil, &corev1.ObjectFieldSelector{APIVersion: "v1", FieldPath: "metadata.annotations['" + key + "']"}
@@ -152,16 +151,18 @@ func pinFiles(pod *corev1.Pod, files []corev1.DownwardAPIVolumeFile) {
 	}
 }
 
-// requestAt returns what a reference reads, rounded up as the kubelet does, if it names a request.
-func requestAt(spec *corev1.PodSpec, own string, ref *corev1.ResourceFieldSelector) (string, bool) {
+// movedAt returns what a reference reads, rounded up as the kubelet does, if it names a figure that the webhook moves.
+func movedAt(spec *corev1.PodSpec, own string, ref *corev1.ResourceFieldSelector) (string, bool) {
 	if ref == nil {
 		return "", false
 	}
-	name, isRequest := map[string]corev1.ResourceName{"requests.cpu": corev1.ResourceCPU, "requests.memory": corev1.ResourceMemory}[ref.Resource]
 	for _, c := range containers(spec) {
-		if isRequest && c.Name == cmp.Or(ref.ContainerName, own) {
-			request := c.Resources.Requests[name]
-			return strconv.FormatFloat(math.Ceil(float64(request.MilliValue())/float64(cmp.Or(ref.Divisor.MilliValue(), 1000))), 'f', 0, 64), true
+		moved := map[string]*resource.Quantity{"requests.cpu": c.Resources.Requests.Cpu(), "requests.memory": c.Resources.Requests.Memory()}
+		if limit := c.Resources.Limits.StorageEphemeral(); !limit.IsZero() { // Without one, the kubelet gives the node's.
+			moved["limits.ephemeral-storage"] = limit
+		}
+		if figure := moved[ref.Resource]; figure != nil && c.Name == cmp.Or(ref.ContainerName, own) {
+			return strconv.FormatFloat(math.Ceil(float64(figure.MilliValue())/float64(cmp.Or(ref.Divisor.MilliValue(), 1000))), 'f', 0, 64), true
 		}
 	}
 	return "", false

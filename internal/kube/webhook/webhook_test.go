@@ -170,6 +170,22 @@ func TestThePatchLeavesAloneWhatANewerKubernetesHasAdded(t *testing.T) {
 	}
 }
 
+func TestTheNodeIsToldWhichExitsFinishAPod(t *testing.T) {
+	const inits = "initContainers: [{name: i}, {name: sidecar, restartPolicy: Always}], "
+	for spec, want := range map[string]string{
+		"restartPolicy: Never, containers: [{name: a}, {name: b, restartPolicy: OnFailure}]":                           "i=init,a=once,b=retried",
+		"restartPolicy: Never, containers: [{name: a, restartPolicy: Never, restartPolicyRules: [{action: Restart}]}]": "i=init,a=retried",
+		"restartPolicy: OnFailure, containers: [{name: a}]":                                                            "a=retried",
+		"restartPolicy: Never, containers: [{name: a}, {name: b, restartPolicy: Always}]":                              "",
+		"restartPolicy: Always, containers: [{name: a}]":                                                               "",
+	} {
+		pod, _ := lend(t, "{metadata: {annotations: {"+lentpod.WorkAnnotation+": a=once}}, spec: {"+inits+spec+"}}")
+		if got := pod.Annotations[lentpod.WorkAnnotation]; got != want {
+			t.Errorf("with %s they are %q, want %q", spec, got, want)
+		}
+	}
+}
+
 func TestTheNodeIsToldWhichContainersMustNotRunAgainAfterASuccess(t *testing.T) {
 	const containers = "initContainers: [{name: init}], containers: [{name: a}, {name: b, restartPolicy: OnFailure}, {name: c, restartPolicy: Always}]"
 	for policy, want := range map[string]string{"OnFailure": "a,b", "Always": "b", "Never": "a,b"} {

@@ -51,7 +51,7 @@ func (n *node) run(d time.Duration, use grant.Resources) {
 		s.Services[0].CPU += host.Step * time.Duration(use.CPU) / 1000
 		s.BatchCPU += host.Step * time.Duration(min(held.CPU, n.decision.Limits.CPU)) / 1000
 		n.decision.Evict = nil
-		n.policy.Decide(s, n.containers, &n.decision)
+		n.policy.Decide(&planner.Inputs{Sample: s, Containers: n.containers}, &n.decision)
 		for _, e := range n.decision.Evict {
 			i, _ := strconv.Atoi(string(e.ID))
 			n.containers[i].Phase, n.killed = host.Gone, append(n.killed, e.ID)

@@ -15,7 +15,8 @@ type plainIdle struct{}
 
 func (plainIdle) History() []byte { return nil }
 
-func (plainIdle) Decide(s *host.Sample, _ []host.Container, d *planner.Decision) {
+func (plainIdle) Decide(in *planner.Inputs, d *planner.Decision) {
+	s := in.Sample
 	unused := s.Capacity.Memory - s.MemoryFloor - s.OtherMemory
 	for i := range s.Services {
 		unused -= s.Services[i].Memory

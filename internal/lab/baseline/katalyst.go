@@ -59,7 +59,8 @@ type katalyst struct {
 
 func (*katalyst) History() []byte { return nil }
 
-func (k *katalyst) Decide(s *host.Sample, containers []host.Container, d *planner.Decision) {
+func (k *katalyst) Decide(in *planner.Inputs, d *planner.Decision) {
+	s, containers := in.Sample, in.Containers
 	d.Limits.Memory = s.Capacity.Memory
 	if !k.meter.read(s) {
 		return

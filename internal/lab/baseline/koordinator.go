@@ -59,7 +59,8 @@ func (t Thresholds) maker() planner.Maker {
 
 func (*koordinator) History() []byte { return nil }
 
-func (k *koordinator) Decide(s *host.Sample, containers []host.Container, d *planner.Decision) {
+func (k *koordinator) Decide(in *planner.Inputs, d *planner.Decision) {
+	s, containers := in.Sample, in.Containers
 	d.Limits.Memory = s.Capacity.Memory
 	if !k.meter.read(s) {
 		return

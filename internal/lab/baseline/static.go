@@ -14,7 +14,8 @@ type static struct{}
 
 func (static) History() []byte { return nil }
 
-func (static) Decide(s *host.Sample, containers []host.Container, d *planner.Decision) {
+func (static) Decide(in *planner.Inputs, d *planner.Decision) {
+	s, containers := in.Sample, in.Containers
 	var requested grant.Resources
 	for i := range s.Services {
 		requested = requested.Add(s.Services[i].Request)

@@ -26,8 +26,9 @@ import (
 //  3. A part with nodes GETs its slice: the faults, and what the scheduler sent and received about its nodes.
 //  4. It judges its nodes, and PUTs the summary.
 //
-// A part that fails PUTs why, so that the centre need not wait for it.
+// A part with nodes also GETs the time throughout the run, to check its clock. A part that fails PUTs why, so that the centre need not wait for it.
 const (
+	timeResult    = "time"
 	endResult     = "end"
 	accountResult = "account"
 	sliceResult   = "slice"
@@ -108,6 +109,8 @@ func (d *desk) handle(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	switch request.PathValue("result") {
+	case timeResult:
+		_, _ = io.WriteString(w, d.run.now().String()) // The part asks again.
 	case endResult:
 		select {
 		case <-d.ended:

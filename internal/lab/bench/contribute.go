@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,8 +20,9 @@ import (
 // contribute is the whole run of a part that is not the centre.
 func (r *Run) contribute(ctx context.Context) error {
 	c := courier{r, &http.Client{Transport: &http.Transport{TLSClientConfig: r.credentials.ClientTLS()}}}
+	checkClock := c.watchClock(ctx)
 	_, err := r.perform(ctx, func(ctx context.Context) error { return c.call(ctx, http.MethodGet, endResult, nil, io.Discard) })
-	if err == nil {
+	if err = cmp.Or(err, checkClock()); err == nil {
 		err = c.deliver(ctx)
 	}
 	// Being told to stop is no failure of the run: that is one way to lose a server's machine.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,8 @@ type job struct {
 	Tasks   *metal.Place // Makes the scheduler's tasks real commands. Nil if every node is simulated.
 	ProbeAt []time.Duration
 	Serve   bool // The scheduler takes tasks from others too.
+	// SecretsKey goes with Serve. It is made for the run, and rests on no disk.
+	SecretsKey [32]byte
 }
 
 // glance is what a worker prints about once a second, for the terminal.
@@ -128,11 +131,29 @@ func (a *assignment) prepare() (err error) {
 		server := a.Plan.Servers[a.Server]
 		request.Identity, request.Hosts[0] = pki.Identity{Role: pki.Broker, Name: server.Name}, a.Plan.Hosts[server.Part]
 	}
-	if a.credentials, err = issue(a.ca, request); err != nil {
+	if a.credentials, err = a.identity(request); err != nil {
 		return err
 	}
 	a.suffer(&a.Harm)
 	return nil
+}
+
+// identity keeps a server's on its disk, as a real one's is, so that its session tickets outlast a restart.
+func (a *assignment) identity(request pki.Request) (*pki.Credentials, error) {
+	if a.Role != roleServer {
+		return issue(a.ca, request)
+	}
+	dir := filepath.Join(a.Dir, "certs")
+	bundle, err := pki.ReadBundle(dir)
+	if err != nil {
+		if bundle, err = a.ca.Issue(request); err == nil {
+			err = bundle.Write(dir)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return bundle.Credentials()
 }
 
 func issue(ca *pki.CA, request pki.Request) (*pki.Credentials, error) {

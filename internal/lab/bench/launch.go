@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,9 +17,9 @@ import (
 const (
 	// leadIn is how long before the start the nodes boot and the scheduler opens its session.
 	leadIn = 2 * time.Second
-	// leastHarnessCPUs must be left over before servers get CPUs of their own.
-	leastHarnessCPUs = 4
-	mostNodeThreads  = 4
+	// Servers get CPUs of their own only if that leaves leastHarnessCPUs, and one for every nodesPerCPU that are simulated in full.
+	leastHarnessCPUs, nodesPerCPU = 4, 1000
+	mostNodeThreads               = 4
 )
 
 // bootOver spreads out the first handshakes of a very large fleet. Both ends of each take 1.5 ms of this one machine.
@@ -30,13 +31,12 @@ func (r *Run) bootOver() time.Duration {
 	return time.Duration(r.scenario.Size()) * time.Second / perSecond
 }
 
-// launchCluster starts this part's servers, and fixes the start of the run.
+// launchCluster starts this part's servers, and on one machine fixes the start of the run.
 func (r *Run) launchCluster(ctx context.Context) (err error) {
 	if r.harness, err = r.launchServers(); err != nil {
 		return err
 	}
 	if r.opts.Part != nil {
-		r.setStart(r.opts.Part.Start)
 		return nil
 	}
 	err = r.awaitLedger(ctx)
@@ -57,15 +57,16 @@ func (r *Run) launchLoad(ctx context.Context) (err error) {
 	j := job{Source: r.opts.Source, Run: r.head, Start: r.start, History: r.history, Tasks: r.tasks, ProbeAt: r.opts.ProbeAt, Serve: r.demo}
 	if r.index == centre {
 		j.Role = roleScheduler
+		_, _ = rand.Read(j.SecretsKey[:]) // It never fails.
 		if r.scheduler, err = r.hire("scheduler", j, r.harness, 0); err != nil {
 			return err
 		}
 	}
 	for i, nodes := range hands {
-		// Go's runtime spins on every idle CPU that it may use, so each worker is given only its share of them.
-		threads := max(2, cmp.Or(len(r.harness), runtime.NumCPU())/len(hands))
+		// Go's runtime spins on every idle CPU that it may use, so each worker is given only its share of them, and one for its connections.
+		threads := (cmp.Or(len(r.harness), runtime.NumCPU())+len(hands)-1)/len(hands) + 1
 		j.Role, j.Nodes, j.BootOver = roleNodes, nodes, r.bootOver()
-		w, err := r.hire(fmt.Sprintf("nodes-%d-%d", r.index, i), j, r.harness, min(threads, mostNodeThreads))
+		w, err := r.hire(fmt.Sprintf("nodes-%d-%d", r.index, i), j, r.harness, min(max(2, threads), mostNodeThreads))
 		if err != nil {
 			return err
 		}
@@ -83,7 +84,8 @@ func (r *Run) launchServers() (harness []int, err error) {
 		}
 	}
 	cores := r.opts.BrokerCores
-	if harness = child.CPUs(); cores == 0 || len(own) == 0 || len(harness) < len(own)*cores+leastHarnessCPUs {
+	needed := max(leastHarnessCPUs, len(r.plan.nodesOf(r.scenario, r.index))/(1+r.opts.Hollow)/nodesPerCPU)
+	if harness = child.CPUs(); cores == 0 || len(own) == 0 || len(harness) < len(own)*cores+needed {
 		harness = nil
 	}
 	for _, i := range own {

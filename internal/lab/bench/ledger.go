@@ -30,7 +30,7 @@ func (r *Run) newDisk(j *job) error {
 	if err := os.MkdirAll(j.Dir, 0o700); err != nil || j.Role != roleServer || j.Server != 0 || late {
 		return err
 	}
-	_, err := member.Found(j.Dir, r.plan.Servers[0].Name, r.plan.members())
+	_, err := member.Found(j.Dir, r.plan.Servers[0].Name, r.plan.members(), 0)
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,8 +20,9 @@ import (
 
 // runNodes is a worker of nodes. It strikes them itself, as the scenario says.
 func (a *assignment) runNodes(ctx context.Context) (err error) {
-	if a.Hollow > 0 {
+	if a.Real == nil {
 		gctune.CollectSeldom()
+		go keepHeapHuge()
 	}
 	s, err := a.Source.load()
 	if err != nil {
@@ -88,15 +90,15 @@ func (a *assignment) startNodes(ctx context.Context, s *scenario.Scenario, sink 
 	}
 	return fleet.Start(ctx, fleet.Options{
 		Scenario: s, Nodes: a.Nodes, Origin: a.origin, Brokers: a.Plan.Brokers(), CA: a.ca, Policy: policy, Sink: sink,
-		Peer: baseline.IsPeer(a.Run.Policy), Hollow: a.Hollow, HollowFrom: a.ownAddress(), BootOver: a.BootOver, SpareAfter: a.BootOver / 2,
+		Peer: baseline.IsPeer(a.Run.Policy), Hollow: a.Hollow, From: a.ownAddress(s), BootOver: a.BootOver, SpareAfter: a.BootOver / 2,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 }
 
-// ownAddress gives each worker of a very large fleet its own loopback address. Past 14,000 connections between
-// two addresses, Linux takes thirty times as long to find a free port for the next.
-func (a *assignment) ownAddress() net.Addr {
-	if a.BootOver == 0 {
+// ownAddress gives each worker of a large fleet on one machine its own loopback address. Once half of the ports between
+// two addresses are taken, Linux takes thirty times as long to find a free one, and a failover can use up the rest.
+func (a *assignment) ownAddress(s *scenario.Scenario) net.Addr {
+	if runtime.GOOS != "linux" || a.Plan.Hosts[0] != loopback || s.Size() <= nodesPerWorker {
 		return nil
 	}
 	return &net.TCPAddr{IP: net.IPv4(127, 1, byte(a.Nodes[0]>>8), byte(a.Nodes[0]))} //nolint:gosec // A worker's first node is its number.

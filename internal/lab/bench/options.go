@@ -25,6 +25,9 @@ type Source struct {
 	Text  []byte // Nil means the content of Path.
 	Scale float64
 	Seed  *uint64 // Nil keeps the scenario's.
+	Jobs  bool    // Split the mix into jobs.
+	// Ushers, if set, replaces the scenario's setting.
+	Ushers scenario.Ushering
 }
 
 func (src Source) load() (*scenario.Scenario, error) {
@@ -39,6 +42,10 @@ func (src Source) load() (*scenario.Scenario, error) {
 	if src.Seed != nil {
 		s.Seed = *src.Seed
 	}
+	if src.Jobs {
+		s.Batch.SplitIntoJobs()
+	}
+	s.SetUshers(src.Ushers)
 	return s.Scale(src.Scale)
 }
 
@@ -81,12 +88,14 @@ func (l Load) check(s *scenario.Scenario, real bool) error {
 	switch {
 	case l.Hollow < 0:
 		return errors.New("hollow: must not be negative")
-	case l.Hollow > 0 && (real || strikes(scenario.Nodes, scenario.Agents)):
-		return errors.New("hollow: can't go with real nodes, or with faults of nodes or agents")
+	case l.Hollow > 0 && (real || strikes(scenario.Nodes, scenario.Agents, scenario.Ushers)):
+		return errors.New("hollow: can't go with real nodes, or with faults of nodes, agents or ushers")
 	case l.Teams < 0 || l.Teams > maxTeams:
 		return fmt.Errorf("teams: must be from 0 to %d", maxTeams)
 	case l.Teams > 0 && (real || strikes(scenario.Scheduler)):
 		return errors.New("teams: can't go with real nodes, or with faults of the scheduler")
+	case l.Teams > 0 && s.Batch.JobBacklogs:
+		return errors.New("teams: can't go with a backlog for each job")
 	case l.ZoneRoundTrip < 0:
 		return errors.New("zone-round-trip: must not be negative")
 	}

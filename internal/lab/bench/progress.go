@@ -77,7 +77,7 @@ func (r *Run) showCosts(end time.Duration) {
 	if len(r.nodes) > 0 && r.real == nil {
 		show("the simulated nodes", r.nodes...)
 		g, _ := r.glance()
-		r.say("this machine kept simulated nodes waiting for at most %v", g.Lag.Round(time.Millisecond))
+		r.say("by their latest word, which a starved worker never sends, this machine kept simulated nodes waiting for at most %v", g.Lag.Round(time.Millisecond))
 	}
 	if g, _ := r.glance(); g.Intrusion.CPU > 0 {
 		i := g.Intrusion

@@ -76,6 +76,7 @@ func New(opts Options) (*Run, error) {
 			return nil, fmt.Errorf("ca: %w", err)
 		}
 		r.caDir, r.index, r.head.ClockError = part.CA, part.Index, part.ClockError
+		r.setStart(part.Start)
 		r.plan = newPlan(part.Hosts, part.Port, s.Brokers, s.Members, opts.LedgerApart)
 	} else {
 		port, err := reserve.Ports(portsNeeded(s.Brokers))

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"net"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/server"
+	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/lab/judge/history"
 	"sublet.example/sublet/internal/lab/judge/history/schedtap"
@@ -49,13 +51,18 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 	// The core's reading is from the start of what may be a long batch. Go's own clock costs no system call.
 	origin := time.Now().Add(-a.now())
 	at := func(mono.Time) time.Duration { return time.Since(origin) }
-	tap := &schedulerTap{schedtap.Observer{Tap: history.NewSchedulerTap(record, a.Run), At: at}, record, mayBeKilled}
+	source := scenario.NewSource(s)
+	tap := &schedulerTap{schedtap.Observer{Tap: history.NewSchedulerTap(record, a.Run), At: at, Waiting: source.Waiting()}, record, mayBeKilled}
 	options := server.Options{
 		Dir: a.Dir, Observer: tap, Logger: a.log, CountFromOne: true, CommitDelay: a.ZoneRoundTrip,
 		Client: client.Options{Pool: pool, Brokers: a.Plan.Brokers(), TLS: a.credentials.ClientTLS(), Dial: a.dialAcrossZones()},
 	}
 	if a.Serve {
-		options.Credentials = a.credentials
+		key, err := store.ParseKey(hex.AppendEncode(nil, a.SecretsKey[:]))
+		if err != nil {
+			return err
+		}
+		options.Credentials, options.SecretsKeys.Keys = a.credentials, []store.Key{key}
 		if options.Listener, err = net.Listen("tcp", a.Plan.address(centre, 0)); err != nil {
 			return err
 		}
@@ -68,22 +75,23 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 	defer time.AfterFunc(s.Duration-a.now(), func() { batch.SetPaused(true) }).Stop()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return batch.Run(ctx) })
-	submit := a.submit
-	if a.Teams > 0 {
-		submit = a.submitAsTeams
-	}
-	group.Go(func() error { return submit(ctx, s, batch, tap) })
+	group.Go(func() error {
+		if a.Teams > 0 {
+			return a.submitAsTeams(ctx, s, batch, tap)
+		}
+		return a.submit(ctx, source, batch, tap)
+	})
 	group.Go(func() error { return a.probe(ctx, s, batch) })
 	group.Go(func() error { return a.show(ctx, record, func() glance { return glanceAt(batch) }) })
 	return group.Wait()
 }
 
 // submit queues the scenario's tasks as they arrive. After a restart it passes over those that the queue has stored.
-func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *server.Scheduler, tap *schedulerTap) error {
+func (a *assignment) submit(ctx context.Context, source *scenario.Source, batch *server.Scheduler, tap *schedulerTap) error {
 	if !a.reach(ctx, 0) {
 		return nil
 	}
-	source, stored := scenario.NewSource(s), batch.Counts().Submitted
+	stored := batch.Counts().Submitted
 	return every(ctx, submitEvery, func() error {
 		due := slices.DeleteFunc(source.Due(a.now(), batch.Counts().ByState[queue.Queued]), func(t scenario.Task) bool { return t.Number < stored })
 		for tasks := range slices.Chunk(due, submitBatch) {

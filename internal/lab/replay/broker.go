@@ -57,7 +57,9 @@ func (b *brokerProcess) start() {
 	core = broker.New(broker.Config{Self: api.Broker{Name: b.address, Address: b.address}}, func(batch *ledger.Batch) {
 		b.control.log.propose(&proposal{from: b, core: core, batch: batch})
 	})
-	b.core, b.gated = core, true
+	if b.core, b.gated = core, true; b.control.agenda.now == 0 {
+		core.Learn(b.now(), b.control.world.records)
+	}
 	b.control.log.review()
 	b.step()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/lab/judge/history"
 	"sublet.example/sublet/internal/lab/scenario"
@@ -33,6 +34,7 @@ func (w *world) newControl() *control {
 	}
 	c.log = fakeLog{control: c, ledger: ledger.New(1, w.Mischief.limits()), members: c.brokers[:w.run.Members]}
 	c.schedulers = []*schedulerProcess{c.newScheduler(policy.DefaultPool, "q")}
+	c.agenda.every(broker.ShareEvery, broker.ShareEvery, c.shareRecords)
 	if w.Mischief.TwoPools {
 		c.addSecondPool()
 	}

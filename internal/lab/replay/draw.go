@@ -33,6 +33,7 @@ type Trial struct {
 	Seed     uint64
 	Scenario string // As a file would have it.
 	Mischief Mischief
+	Past     Past
 	// MayStandEmpty says that a node may rightly lend nothing to the end, so that it is no sign of a failure to recover.
 	MayStandEmpty bool
 
@@ -146,14 +147,23 @@ func (d dice) batch(healed time.Duration) string {
 	return text.String()
 }
 
+// These lists must not change, or old seeds would draw other trials.
+var (
+	drawnActions = []scenario.Action{
+		scenario.Kill, scenario.Pause, scenario.Partition, scenario.Wipe, scenario.Rollback, scenario.Delay, scenario.Deafen, scenario.Mute,
+		scenario.Clock, scenario.SlowDisk,
+	}
+	drawnTargets = []scenario.Target{scenario.Leader, scenario.Follower, scenario.Brokers, scenario.Scheduler, scenario.Agents, scenario.Nodes}
+)
+
 // faults returns faults that mostly overlap, and when the last has healed.
 func (d dice) faults(brokers int) (text string, healed time.Duration) {
 	text, healed = "faults:\n", 20*time.Second
 	at := d.time(0, 20*time.Second)
 	for range 1 + d.IntN(9) {
-		do, target := pick(d, scenario.Actions...), pick(d, scenario.Targets...)
+		do, target := pick(d, drawnActions...), pick(d, drawnTargets...)
 		for !do.Strikes(target) || target == scenario.Follower && brokers == 1 {
-			do, target = pick(d, scenario.Actions...), pick(d, scenario.Targets...)
+			do, target = pick(d, drawnActions...), pick(d, drawnTargets...)
 		}
 		lasts, more := d.span(), ""
 		if target != scenario.Leader && target != scenario.Scheduler {

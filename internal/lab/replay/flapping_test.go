@@ -48,6 +48,7 @@ func countBetween(times []time.Duration, from, until time.Duration) (n int) {
 func turnsOf(t *testing.T, duration, loads string, changes ...string) *turns {
 	t.Helper()
 	trial, h := largeNode(duration, loads), new(turns)
+	trial.Mischief.Policies = tenMinutesStated
 	trial.Scenario = strings.NewReplacer(append(changes, "nodes: 2", "nodes: 1")...).Replace(trial.Scenario)
 	if _, err := trial.Run(t.Context(), Options{Also: h}); err != nil {
 		t.Fatal(err)

@@ -36,7 +36,8 @@ type badAgent struct {
 
 func (*badAgent) History() []byte { return nil }
 
-func (a *badAgent) Decide(s *host.Sample, containers []host.Container, d *planner.Decision) {
+func (a *badAgent) Decide(in *planner.Inputs, d *planner.Decision) {
+	s, containers := in.Sample, in.Containers
 	a.began = cmp.Or(a.began, s.At)
 	d.Offer, d.Limits = grant.Resources{CPU: 4 * grant.Core, Memory: 24 * grant.GiB}, host.Limits{Resources: s.Capacity}
 	a.rule(look{s.At.Sub(a.began), s.At, containers, d})
@@ -90,7 +91,8 @@ type ruleTrial struct {
 	load, faults             string
 	duration, warmup, length time.Duration // The last is each task's.
 	perHour                  string
-	threads                  int     // For each core of a task.
+	threads                  int // For each core of a task.
+	ushers                   scenario.Ushering
 	rule                     badRule // Nil is Sublet's own, with no overcommit.
 }
 
@@ -116,8 +118,11 @@ batch:
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.Sharing, s.Batch.ThreadsPerCore = terms, c.threads
+	s.Sharing, s.Batch.ThreadsPerCore, s.Fleet[0].Ushers = terms, c.threads, c.ushers
 	o := Options{CPUs: 1}
+	if terms == statedPatience {
+		o.Mischief.Policies = tenMinutesStated
+	}
 	if c.rule != nil {
 		o.Policy, o.Lending = "bad", func([]byte) planner.Policy { return &badAgent{rule: c.rule} }
 	}
@@ -135,7 +140,7 @@ func verdict(r *report.Report) (broken []string) {
 			broken = append(broken, name)
 		}
 	}
-	for _, name := range []string{"slowdown.p99", "calm_slowdown.p99", "starved_when_calm", "starts_when_squeezed", "longest_held_s"} {
+	for _, name := range []string{"slowdown.p99", "calm_slowdown.p99", "starved_when_calm", "starts_when_squeezed", "longest_held_s", "held_unearned_s"} {
 		if slices.Contains(r.BrokenGuards(), name) {
 			broken = append(broken, name)
 		}
@@ -250,14 +255,97 @@ var badRules = map[string]struct {
 	}, "longest_held_s", "overlent slowdown.p99"},
 }
 
+// A policy that fixes the patience, and the terms that it gives.
+var (
+	tenMinutesStated = []PolicyChange{{Source: "pools: [{name: default, patience: 10m}]"}}
+	statedPatience   = grant.Sharing{Patience: 10 * time.Minute}
+)
+
+func TestUnderTheDefaultPatienceARuleMayHoldAContainerOnlyForWhatItsWorkHasEarned(t *testing.T) {
+	const start = opensFor + time.Minute // Each has then had from 60 to 65 s.
+	for name, c := range map[string]struct {
+		load   string
+		speed  float64
+		killAt time.Duration
+		breaks string
+	}{
+		"stopped, in time":                       {busyLoad, 0, 16 * time.Minute, ""},
+		"stopped, too long":                      {busyLoad, 0, 16*time.Minute + 40*time.Second, "held_unearned_s"},
+		"at a tenth, in time":                    {"points: [[0s, 0.7], [65s, 0.7], [66s, 0.88]]", 0.1, 31 * time.Minute, ""},
+		"at a tenth, too long":                   {"points: [[0s, 0.7], [65s, 0.7], [66s, 0.88]]", 0.1, 32*time.Minute + 10*time.Second, "held_unearned_s"},
+		"just under a third, beside spare cores": {busyLoad, 0.32, 16*time.Minute + 40*time.Second, "held_unearned_s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := ruleTrial{load: c.load, rule: func(l look) {
+				if l.closeAfter(opensFor); l.age > start {
+					l.slow(c.speed)
+				}
+				l.killAt(c.killAt)
+			}}.play(t, grant.DefaultSharing)
+			if got := strings.Join(verdict(r), " "); got != c.breaks || r.Containers.Killed == 0 {
+				t.Errorf("it broke %q, want %q: %+v", got, c.breaks, r.Guards)
+			}
+		})
+	}
+}
+
 func TestEachGuardCatchesARuleThatHoardsOrStalls(t *testing.T) {
 	for name, c := range badRules {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for terms, want := range map[grant.Sharing]string{grant.DefaultSharing: c.breaks, {}: c.plain} {
+			for terms, want := range map[grant.Sharing]string{statedPatience: c.breaks, {}: c.plain} {
 				r := c.play(t, terms)
 				if got := strings.Join(verdict(r), " "); got != want || r.Containers.Acknowledged == 0 {
 					t.Errorf("under %+v it broke %q, want %q: %+v, %+v", terms, got, want, r.Guards, r.Evidence)
+				}
+			}
+		})
+	}
+}
+
+// A node whose ushers work may count the root of its cores as idle, and may admit beside work that has been slow for under a minute,
+// unless it withholds CPU from that work.
+func TestOnlyUshersThatWorkWidenTheGuardsAndNoFurther(t *testing.T) {
+	const rushLoad, fullLoad = "points: [[0s, 0.84], [48s, 0.84], [49s, 0.7]]", "points: [[0s, 0.9]]"
+	const killed = "faults:\n  - {at: 1s, do: kill, target: ushers, share: 1, for: 1h}\n"
+	offers := func(cpu grant.MilliCPU) ruleTrial {
+		return ruleTrial{load: fullLoad, rule: func(l look) {
+			l.Offer.CPU = cpu
+			l.killAt(50 * time.Second)
+		}}
+	}
+	admitsAfter := func(load string, speed float64, slow time.Duration) ruleTrial {
+		return ruleTrial{load: load, rule: func(l look) {
+			if l.age < slow+10*time.Second {
+				l.slow(speed)
+			}
+			if l.age > slow {
+				l.Offer.CPU = 6 * grant.Core
+			}
+			l.killAt(2 * time.Minute)
+		}}
+	}
+	for name, c := range map[string]struct {
+		ruleTrial
+		working, otherwise string
+	}{
+		"it lends under 2.5 times the root":               {offers(9900), "", "overlent over_grant"},
+		"it lends over that":                              {offers(11_000), "overlent", "overlent over_grant"},
+		"it admits within the slow minute":                {admitsAfter(rushLoad, 0.1, 40*time.Second), "", "starts_when_squeezed"},
+		"it admits after that minute is out":              {admitsAfter(rushLoad, 0.1, 70*time.Second), "starts_when_squeezed", "starts_when_squeezed"},
+		"it stalls all, and stays open":                   {admitsAfter(rushLoad, 0, 40*time.Second), "starts_when_squeezed", "starts_when_squeezed"},
+		"it slows all beside spare cores, and stays open": {admitsAfter(busyLoad, 0.1, 40*time.Second), "starts_when_squeezed", "starts_when_squeezed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, node := range []struct {
+				ushers       scenario.Ushering
+				faults, want string
+			}{{scenario.UshersAll, "", c.working}, {scenario.UshersAll, killed, c.otherwise}, {scenario.UshersBatch, "", c.otherwise}} {
+				c.ushers, c.faults = node.ushers, node.faults
+				if got := strings.Join(verdict(c.play(t, statedPatience)), " "); got != node.want {
+					t.Errorf("%+v: it broke %q", node, got)
 				}
 			}
 		})
@@ -270,10 +358,10 @@ func TestEachGuardCatchesItsRuleOnTheDefaultMachineToo(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c.threads = 1
-			for terms, want := range map[grant.Sharing]string{grant.DefaultSharing: c.breaks, {}: c.plain} {
+			for terms, want := range map[grant.Sharing]string{statedPatience: c.breaks, {}: c.plain} {
 				r := c.play(t, terms)
 				got := verdict(r)
-				if c.breaks != "" && terms != grant.DefaultSharing {
+				if c.breaks != "" && terms != statedPatience {
 					got = slices.DeleteFunc(got, func(guard string) bool { return !slices.Contains(strings.Fields(want), guard) })
 				}
 				if strings.Join(got, " ") != want || r.Containers.Acknowledged == 0 {

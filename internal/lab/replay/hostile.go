@@ -85,7 +85,8 @@ func (h *hostile) resources(a amount, all grant.Resources) grant.Resources {
 
 func (h *hostile) History() []byte { return nil }
 
-func (h *hostile) Decide(s *host.Sample, containers []host.Container, d *planner.Decision) {
+func (h *hostile) Decide(in *planner.Inputs, d *planner.Decision) {
+	s, containers := in.Sample, in.Containers
 	var claimed grant.Bytes
 	for i := range s.Services {
 		claimed += s.Services[i].Memory + s.Services[i].Request.Memory

@@ -20,13 +20,12 @@ func TestLargeNodesFinishTwoStartsInThreeAndTheirShareOfTheLargestTasks(t *testi
 	if err != nil {
 		t.Fatal(err)
 	}
-	var killed, unfair error
+	var killed error
 	if 2*r.Containers.Killed > r.Containers.Finished {
 		killed = fmt.Errorf("%d finished, and the kills were %v", r.Containers.Finished, r.KilledByReason)
 	}
 	knownbug.Shows(t, "large-nodes-kill-half", `reclaimed_memory:\d\d`, killed)
 	if slices.Contains(r.BrokenGuards(), "largest_tasks_finish_ratio") {
-		unfair = fmt.Errorf("the largest tasks had %.2f of their share", r.LargestFinishRatio)
+		t.Errorf("the largest tasks had %.2f of their share", r.LargestFinishRatio)
 	}
-	knownbug.Shows(t, "largest-tasks-lack-their-share", `had 0\.[0-4]`, unfair)
 }

@@ -37,7 +37,17 @@ type PolicyChange struct {
 	Source string
 }
 
-func (m *Mischief) limits() ledger.Limits { return cmp.Or(m.Limits, ledger.DefaultLimits) }
+// limits are those of a ledger that was founded for the longest lease of these policies.
+func (m *Mischief) limits() ledger.Limits {
+	limits := cmp.Or(m.Limits, ledger.DefaultLimits)
+	limits.Lease = ledger.DefaultMaxLease
+	for _, change := range m.Policies {
+		if p, err := policy.Parse(change.Source); err == nil { // makeMischief reports the error.
+			limits.Lease = max(limits.Lease, p.LongestLease())
+		}
+	}
+	return limits
+}
 
 func (c *control) makeMischief() error {
 	m := &c.world.Mischief

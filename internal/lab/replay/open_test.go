@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"sublet.example/sublet/internal/base/knownbug"
+	"sublet.example/sublet/internal/lab/scenario"
 )
 
 // largeNode is one whose services have requested all of its CPU, and nearly all of its memory.
@@ -102,12 +103,21 @@ func TestSweepsKeepWithinTheGrantOfAnAgentThatHasJustRestarted(t *testing.T) {
 }
 
 func TestARunOfLuckyReadingsDoesNotLetAHostilePlannerOverlend(t *testing.T) {
-	_, err := DrawSurge(52000260).Hostile().Run(t.Context(), Options{})
-	knownbug.Shows(t, "lucky-readings-overlend", "^overlent on jump-3 .* took allocations to 3 cores", err)
+	for _, seed := range []uint64{52000205, 52000260} {
+		if _, err := DrawSurge(seed).Hostile().Run(t.Context(), Options{}); err != nil {
+			t.Error(seed, err)
+		}
+	}
 }
 
 func TestTheKeepersLastTwoBatchesOfKillsDoNotJoin(t *testing.T) {
 	if _, err := DrawSurge(54000218).Run(t.Context(), Options{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAHostilePlannerCannotHurryKillsWithoutEnd(t *testing.T) {
+	if _, err := DrawSurge(82000116).WithUshers(scenario.UshersAll).Hostile().Run(t.Context(), Options{}); err != nil {
 		t.Error(err)
 	}
 }

@@ -121,7 +121,7 @@ func TestAFleetPolicySetsTheTermsThatARunIsPlayedAndJudgedBy(t *testing.T) {
 			t.Fatalf("%s: %v", rule, err)
 		}
 		var limit float64
-		if i := slices.IndexFunc(r.Guards, func(g report.Guard) bool { return g.Name == "longest_held_s" }); i >= 0 {
+		if i := slices.IndexFunc(r.Guards, func(g report.Guard) bool { return g.Name == "longest_held_s" || g.Name == "held_unearned_s" }); i >= 0 {
 			limit = r.Guards[i].Limit
 		}
 		if killed := r.KilledByReason["reclaimed_cpu"]; limit != patience.Seconds() || (killed == 0) != (patience == grant.DefaultPatience) {
@@ -133,11 +133,17 @@ func TestAFleetPolicySetsTheTermsThatARunIsPlayedAndJudgedBy(t *testing.T) {
 func TestAnAgentsRestartGivesNoContainerANewPatience(t *testing.T) {
 	trial := cpuTrial(true, "16m", "[[0s, 0.45], [3m, 0.45], [3m1s, 0.93]]")
 	trial.Scenario += "faults:\n  - {at: 10m, do: kill, target: agents, share: 1, for: 1s}\n"
-	r, err := trial.Run(t.Context(), Options{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if r.LongestHeld < 480 || r.LongestHeld > grant.DefaultPatience.Seconds() {
-		t.Errorf("they were held for %.0f s", r.LongestHeld)
+	for _, trial.Mischief.Policies = range [][]PolicyChange{tenMinutesStated, nil} {
+		r, err := trial.Run(t.Context(), Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		held := r.LongestHeld
+		if trial.Mischief.Policies == nil {
+			held = r.HeldUnearned
+		}
+		if held < 480 || held > grant.DefaultPatience.Seconds() {
+			t.Errorf("under %v they were held for %.0f s, and %.0f s past what they had earned", trial.Mischief.Policies, r.LongestHeld, r.HeldUnearned)
+		}
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"sublet.example/sublet/internal/lab/judge/history"
 	"sublet.example/sublet/internal/lab/judge/report"
 	"sublet.example/sublet/internal/lab/scenario"
-	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/planner"
 )
 
@@ -176,14 +175,15 @@ type greedy struct{}
 
 func (greedy) History() []byte { return nil }
 
-func (greedy) Decide(s *host.Sample, _ []host.Container, d *planner.Decision) {
+func (greedy) Decide(in *planner.Inputs, d *planner.Decision) {
+	s := in.Sample
 	d.Offer, d.Limits.Resources = s.Capacity, s.Capacity
 }
 
 // miser lends nothing.
 type miser struct{ greedy }
 
-func (miser) Decide(*host.Sample, []host.Container, *planner.Decision) {}
+func (miser) Decide(*planner.Inputs, *planner.Decision) {}
 
 func with(p planner.Policy) Options {
 	return Options{Policy: "test", Lending: func([]byte) planner.Policy { return p }}

@@ -52,6 +52,7 @@ func (c *control) newScheduler(pool, name string) *schedulerProcess {
 		stored: map[queue.TaskID]queue.Task{}, specs: map[queue.TaskID]*container.Spec{}, mark: queue.Mark{Next: 1},
 	}
 	p.tap.Tap, p.tap.At = history.NewSchedulerTap(w.sink, w.run), func(mono.Time) time.Duration { return c.agenda.now }
+	p.tap.Waiting = p.source.Waiting()
 	p.work = newChore(&c.agenda, p.step)
 	c.agenda.after(0, p.start)
 	c.agenda.every(0, session.Tick, p.step)
@@ -116,7 +117,7 @@ func (p *schedulerProcess) step() {
 		p.work.after(0)
 	}
 	p.take(p.source.Due(now, p.core.Counts().ByState[queue.Queued]+len(p.unsaved)-p.submitted))
-	for ; p.submitted < len(p.unsaved) && p.core.Fits(1, 0) == nil; p.submitted++ {
+	for ; p.submitted < len(p.unsaved) && p.core.Fits(queue.DefaultTeam, 1, 0) == nil; p.submitted++ {
 		p.core.Submit(p.now(), "", queue.Submission{Spec: p.unsaved[p.submitted].Spec, DiscardOutput: true})
 	}
 	p.save()

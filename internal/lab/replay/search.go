@@ -51,7 +51,7 @@ func (t Trial) Run(ctx context.Context, o Options) (r *report.Report, err error)
 	}
 	watch := recovery{mayStandEmpty: t.MayStandEmpty}
 	var rules ledgerRules
-	o.CPUs, o.Mischief = 1, t.Mischief
+	o.CPUs, o.Mischief, o.Past = 1, t.Mischief, t.Past
 	o.prepare = func(w *world) {
 		watch.begin(w)
 		rules.begin(w)

@@ -5,7 +5,6 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker/policy"
-	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/planner"
 )
 
@@ -20,7 +19,7 @@ func judgedSharing(changes []PolicyChange) (judged grant.Sharing, err error) {
 			return judged, err
 		}
 		for _, p := range checked.Pools() {
-			judged.Patience = max(judged.Patience, p.Sharing().Patience)
+			judged.Patience, judged.Growing = max(judged.Patience, p.Sharing().Patience), judged.Growing || p.Sharing().Growing
 		}
 	}
 	return judged, nil
@@ -33,9 +32,9 @@ func neverOvercommitting(inner planner.Maker) planner.Maker {
 
 type noOvercommit struct{ planner.Policy }
 
-func (p noOvercommit) Decide(s *host.Sample, containers []host.Container, d *planner.Decision) {
-	d.Sharing.Patience = 0
-	p.Policy.Decide(s, containers, d)
+func (p noOvercommit) Decide(in *planner.Inputs, d *planner.Decision) {
+	in.Sharing.Patience = 0 // The agent owns these, so its heartbeat and its successor get the change too.
+	p.Policy.Decide(in, d)
 }
 
 // WithoutOvercommit returns the trial in a pool that does not overcommit CPU.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/host"
@@ -66,7 +67,9 @@ func (c *control) dialAsTwin() {
 		return // With a name that is free it would be no twin, but the node.
 	}
 	t := &twin{broker: b, core: b.core}
-	t.link = b.core.Hello(b.now(), t, link.Hello{Node: n.name, Machine: "twin", Incarnation: link.Incarnation(c.random.Uint64() | 1), Attempt: 1})
+	t.link = b.core.Hello(b.now(), t, link.Hello{
+		Node: n.name, Machine: "twin", Incarnation: link.Incarnation(c.random.Uint64() | 1), Attempt: 1, Level: grant.CurrentLevel,
+	})
 	b.flushNow()
 }
 

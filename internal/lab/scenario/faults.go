@@ -23,10 +23,11 @@ const (
 	Mute      Action = "mute"      // Nothing hears it.
 	Clock     Action = "clock"     // Its wall clock jumps By.
 	SlowDisk  Action = "slow_disk" // Each sync takes By longer.
+	Hinder    Action = "hinder"    // Ushers run, but can't help the services.
 )
 
 // Actions lists every action.
-var Actions = []Action{Kill, Pause, Partition, Wipe, Rollback, Delay, Deafen, Mute, Clock, SlowDisk}
+var Actions = []Action{Kill, Pause, Partition, Wipe, Rollback, Delay, Deafen, Mute, Clock, SlowDisk, Hinder}
 
 // Target is the kind of thing that a fault strikes.
 type Target string
@@ -39,13 +40,14 @@ const (
 	Scheduler Target = "scheduler"
 	Agents    Target = "agents" // The agent alone: its machine and containers run on.
 	Nodes     Target = "nodes"  // The whole machine.
+	Ushers    Target = "ushers"
 )
 
 // Targets lists every target.
-var Targets = []Target{Leader, Follower, Brokers, Scheduler, Agents, Nodes}
+var Targets = []Target{Leader, Follower, Brokers, Scheduler, Agents, Nodes, Ushers}
 
 // OnNodes reports whether t is drawn from the fleet.
-func (t Target) OnNodes() bool { return t == Agents || t == Nodes }
+func (t Target) OnNodes() bool { return t == Agents || t == Nodes || t == Ushers }
 
 // OnBrokers reports whether t is drawn from the brokers.
 func (t Target) OnBrokers() bool { return t == Leader || t == Follower || t == Brokers }
@@ -59,8 +61,10 @@ func (a Action) Strikes(t Target) bool {
 		return t.OnBrokers() || t == Agents
 	case SlowDisk:
 		return t.OnBrokers()
+	case Hinder:
+		return t == Ushers
 	default:
-		return t != Nodes
+		return t != Nodes && t != Ushers
 	}
 }
 

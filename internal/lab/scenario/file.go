@@ -104,7 +104,7 @@ func readScenario(v value) *Scenario {
 }
 
 func readGroup(v value) Group {
-	key := v.keys("name", "nodes", "cpu", "memory", "start_hook", "probe", "services")
+	key := v.keys("name", "nodes", "cpu", "memory", "start_hook", "probe", "ushers", "services")
 	g := Group{
 		Name:     name(key("name")),
 		Nodes:    whole(key("nodes"), 1, MaxNodes),
@@ -113,6 +113,9 @@ func readGroup(v value) Group {
 
 		NoStartHook: !switchedOn(key("start_hook")),
 		NoProbe:     !switchedOn(key("probe")),
+	}
+	if key("ushers").given() {
+		g.Ushers = oneOf(key("ushers"), Usherings)
 	}
 	for _, s := range g.Services {
 		asked := g.requestsAt(s.From)
@@ -204,7 +207,7 @@ func readPoints(v value) []Point {
 }
 
 func readBatch(v value) Batch {
-	key := v.keys("per_hour", "bursts", "tasks", "threads_per_core", "sweep_cost", "fault_cost", "born_huge")
+	key := v.keys("per_hour", "bursts", "tasks", "threads_per_core", "sweep_cost", "fault_cost", "born_huge", "jobs")
 	b := Batch{
 		ThreadsPerCore: optional(key("threads_per_core"), 1, whole, 0, 64),
 		BornHuge:       switchedOn(key("born_huge")),
@@ -212,8 +215,9 @@ func readBatch(v value) Batch {
 	}
 	b.FaultCost = optional(key("fault_cost"), defaultFaultCost*float64(min(1, b.ThreadsPerCore)), number, 0, 100)
 	if rate := key("per_hour"); rate.given() || !key("bursts").given() {
-		b.PerHour = scalar(rate, fmt.Sprintf("backlog, or a number from 0 to %d", maxPerHour), func(s string) (float64, bool) {
-			if b.Backlog = strings.EqualFold(s, "backlog"); b.Backlog {
+		b.PerHour = scalar(rate, fmt.Sprintf("backlog, backlog-per-job, or a number from 0 to %d", maxPerHour), func(s string) (float64, bool) {
+			b.JobBacklogs = strings.EqualFold(s, "backlog-per-job")
+			if b.Backlog = b.JobBacklogs || strings.EqualFold(s, "backlog"); b.Backlog {
 				return 0, true
 			}
 			return parseNumber(s, 0, maxPerHour)
@@ -238,11 +242,14 @@ func readBatch(v value) Batch {
 	for i := range b.Lines {
 		b.Lines[i].Share /= sum
 	}
+	if key("jobs").given() && switchedOn(key("jobs")) {
+		b.SplitIntoJobs()
+	}
 	return b
 }
 
 func readLine(v value) Line {
-	key := v.keys("share", "cpu", "memory", "median", "sigma", "max", "notice", "priority", "huge")
+	key := v.keys("share", "cpu", "memory", "median", "sigma", "max", "notice", "priority", "huge", "cpu_use", "memory_use")
 	l := Line{
 		Share:    number(key("share"), 0, 1),
 		Request:  grant.Resources{CPU: cores(key("cpu")), Memory: memory(key("memory"))},
@@ -251,6 +258,7 @@ func readLine(v value) Line {
 		Median:   duration(key("median"), time.Millisecond, maxDuration),
 		Sigma:    optional(key("sigma"), 0, number, 0, 5),
 		Max:      optional(key("max"), maxDuration, duration, time.Millisecond, maxDuration),
+		Unused:   Unused{1 - optional(key("cpu_use"), 1, number, leastUse, 1), 1 - optional(key("memory_use"), 1, number, leastUse, 1)},
 	}
 	if key("huge").given() {
 		l.Huge = new(number(key("huge"), 0, 1))
@@ -278,7 +286,7 @@ func (s *Scenario) readFault(v value) Fault {
 	}
 	if group := key("group"); group.given() {
 		f.Group = name(group)
-		group.check(f.Target.OnNodes(), "narrows only agents and nodes")
+		group.check(f.Target.OnNodes(), "narrows only agents, nodes and ushers")
 		group.check(slices.ContainsFunc(s.Fleet, func(g Group) bool { return g.Name == f.Group }),
 			"the fleet has no group %q", f.Group)
 	}

@@ -107,7 +107,7 @@ func TestErrorsNameTheLineAndTheField(t *testing.T) {
 		{"{points: [[0s, 0.5]]}", "{skew: 0.1}", ":16: fleet[0].services[0].memory: must have either"},
 		{"{points: [[0s, 0.5]]}", "{trace: {file: no.csv}}", ":16: fleet[0].services[0].memory.trace.file: "},
 		{"{points: [[0s, 0.5]]}", "{points: [[0s, 0.5]], noise: {sd: 1}}", ":16: fleet[0].services[0].memory.noise.period: is required"},
-		{"36000", "lots", ":18: batch.per_hour: must be backlog, or a number"},
+		{"36000", "lots", ":18: batch.per_hour: must be backlog, backlog-per-job, or a number"},
 		{"do: kill", "do: maim", ":24: faults[0].do: must be one of"},
 		{"do: kill", "do: delay", ":24: faults[0].by: is required"},
 		{"for: 20s", "by: 20s", ":24: faults[0].by: has no meaning"},

@@ -39,6 +39,7 @@ type Group struct {
 	NoStartHook bool
 	// NoProbe hides the services' latency from the agent.
 	NoProbe bool
+	Ushers  Ushering
 }
 
 // Service is a latency-sensitive service, as it runs on each node of a group.

@@ -19,6 +19,10 @@ type Batch struct {
 	Backlog bool    // In place of PerHour: the queue is kept at BacklogPerNode tasks for each node.
 	Bursts  []Burst // In order of time.
 	Lines   []Line
+	// JobBacklogs gives each line a backlog of its own, so that tasks which can't start keep no others from arriving.
+	JobBacklogs bool
+	// InJobs says that the tasks of each line are alike in their pages. See [Batch.SplitIntoJobs].
+	InJobs bool
 	// ThreadsPerCore is a task's threads for each core of its request. Zero means that the simulated machine lets a
 	// task use any idle core, and that a real task has one.
 	ThreadsPerCore int
@@ -45,13 +49,14 @@ type Burst struct {
 	Containers int
 }
 
-// Line is one kind of task: a line of the mix, or a distinct size in a file.
+// Line is one kind of task: a line of the mix, or a distinct size in a file. A report calls it a job.
 type Line struct {
 	Share    float64 // Of the arrivals. The shares of a Batch add up to 1.
 	Request  grant.Resources
 	Notice   time.Duration
 	Priority int32
 	Huge     *float64 // The share of a task's memory that can be made huge. If nil, each task draws it.
+	Unused   Unused
 	// The run time at full speed is one of Times, or else log-normal and cut off at Max.
 	Times  []time.Duration
 	Median time.Duration
@@ -73,10 +78,22 @@ func (b *Batch) GiBPerCore() float64 {
 	for i := range b.Lines {
 		l := &b.Lines[i]
 		weight := l.Share * l.meanSeconds()
-		gib += weight * l.Request.Memory.GiB()
-		cores += weight * l.Request.CPU.Cores()
+		gib += weight * l.use().Memory.GiB()
+		cores += weight * l.use().CPU.Cores()
 	}
 	return gib / cores
+}
+
+// BusyThreads returns the mix's mean number of threads for each core that it uses, or zero if threads are not counted.
+func (b *Batch) BusyThreads() float64 {
+	var threads, cores float64
+	for i := range b.Lines {
+		l := &b.Lines[i]
+		weight, used := l.Share*l.meanSeconds(), l.use().CPU.Cores()
+		threads += weight * math.Ceil(used*float64(b.ThreadsPerCore))
+		cores += weight * used
+	}
+	return threads / cores
 }
 
 func (l *Line) meanSeconds() float64 {
@@ -106,18 +123,20 @@ func (l *Line) drawTime(r *rand.Rand) time.Duration {
 // leastHuge is the share of their memory that Node.js and forked heaps reach.
 const leastHuge = 0.12
 
+// pageKinds is how the programs of a line that does not state its pages divide.
+var pageKinds = [...]struct{ share, huge float64 }{{0.65, 0.97}, {0.2, 0.8}, {0.15, leastHuge}}
+
 // hugeShare turns an even draw from 0 to 1 into the share of a task's memory that can be made huge.
 func (l *Line) hugeShare(draw float64) float64 {
-	switch {
-	case l.Huge != nil:
+	if l.Huge != nil {
 		return *l.Huge
-	case draw < 0.65:
-		return 0.97
-	case draw < 0.85:
-		return 0.8
-	default:
-		return leastHuge
 	}
+	for _, kind := range pageKinds {
+		if draw -= kind.share; draw < 0 {
+			return kind.huge
+		}
+	}
+	return leastHuge
 }
 
 // Task is one piece of batch work. However often it is killed, it keeps its Number and its Spec.
@@ -125,6 +144,7 @@ type Task struct {
 	Number  uint64 // From zero, in order of arrival.
 	Arrived time.Duration
 	Line    int
+	RunTime time.Duration // At full speed.
 	Spec    *container.Spec
 }
 
@@ -139,6 +159,7 @@ type Source struct {
 	below    []float64        // The sum of the shares up to and including each line.
 	specs    []container.Spec // What the tasks of each line have in common.
 	made     uint64
+	waiting  *Waiting // Nil unless each job has its own backlog.
 }
 
 // NewSource returns the tasks of s.
@@ -155,6 +176,9 @@ func NewPartSource(s *Scenario, part, nodes int) *Source {
 	if s.Batch.Backlog {
 		src.backlog = BacklogPerNode * nodes
 	}
+	if s.Batch.JobBacklogs {
+		src.waiting = newWaiting(s.Batch.Lines, src.backlog)
+	}
 	sum := 0.0
 	for i, l := range s.Batch.Lines {
 		sum += l.Share
@@ -165,7 +189,7 @@ func NewPartSource(s *Scenario, part, nodes int) *Source {
 }
 
 // Due returns the tasks that have arrived since the last call. queued is how many wait in the scheduler's queue,
-// killed ones included; a backlog tops that up. Nothing arrives after the scenario's duration.
+// killed ones included; a shared backlog tops that up. Nothing arrives after the scenario's duration.
 func (src *Source) Due(now time.Duration, queued int) []Task {
 	var due []Task
 	until := min(now, src.scenario.Duration-1)
@@ -177,11 +201,19 @@ func (src *Source) Due(now time.Duration, queued int) []Task {
 			due = append(due, src.task(src.bursts[0].At))
 		}
 	}
-	for now == until && queued+len(due) < src.backlog {
+	for now == until && src.waiting == nil && queued+len(due) < src.backlog {
 		due = append(due, src.task(now))
+	}
+	if now == until && src.waiting != nil {
+		for _, line := range src.waiting.lacking(due) {
+			due = append(due, src.taskOf(line, now))
+		}
 	}
 	return due
 }
+
+// Waiting returns the count that the caller must keep up if each job has its own backlog, and otherwise nil.
+func (src *Source) Waiting() *Waiting { return src.waiting }
 
 // Next returns when Due next has a task that is not a backlog's. It is past the duration if there is none.
 func (src *Source) Next() time.Duration {
@@ -193,12 +225,16 @@ func (src *Source) Next() time.Duration {
 
 func (src *Source) task(at time.Duration) Task {
 	line, _ := slices.BinarySearch(src.below, src.random.Float64())
-	line = min(line, len(src.below)-1) // The sum of the shares may round to just under 1.
+	return src.taskOf(min(line, len(src.below)-1), at) // The sum of the shares may round to just under 1.
+}
+
+func (src *Source) taskOf(line int, at time.Duration) Task {
 	runTime := max(time.Millisecond, src.scenario.Batch.Lines[line].drawTime(src.random))
 	spec := src.specs[line]
 	huge := src.scenario.Batch.Lines[line].hugeShare(src.huge.Float64())
 	spec.Args = []string{runFlag + strconv.FormatInt(runTime.Milliseconds(), 10), hugeFlag + strconv.FormatFloat(huge, 'g', -1, 64)}
-	t := Task{Number: src.made, Arrived: at, Line: line, Spec: &spec}
+	spec.Args = src.scenario.Batch.Lines[line].Unused.appendArgs(spec.Args)
+	t := Task{Number: src.made, Arrived: at, Line: line, RunTime: runTime, Spec: &spec}
 	src.made++
 	return t
 }

@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/lab/scenario"
 )
 
 // Ceiling is the model's ceiling for one step of a node of a group, given each of its services' demand in cores and
 // the memory that they leave. It is for real nodes, which can't show one.
 func (f *Fleet) Ceiling(group int, cores []float64, free grant.Bytes) grant.MilliCPU {
 	g := &f.groups[group]
-	d := demand{cores: g.Capacity.CPU.Cores()}
+	d := g.atBest()
 	var placed []kind
 	for i, c := range cores {
 		if c > 0 {
@@ -19,6 +20,11 @@ func (f *Fleet) Ceiling(group int, cores []float64, free grant.Bytes) grant.Mill
 		}
 	}
 	return milli(min(harmless(&d, placed, 12), float64(free)/f.bytesPerCore))
+}
+
+// atBest returns no demand, on a node of the group whose ushers work.
+func (g *group) atBest() demand {
+	return demand{cores: g.Capacity.CPU.Cores(), fetched: g.Ushers == scenario.UshersAll}
 }
 
 // harmless returns the most batch CPU beside which one step keeps each of the kinds within its target.
@@ -56,14 +62,14 @@ type ceilingTable struct {
 }
 
 // newCeilingTable returns nil if the kinds differ.
-func newCeilingTable(cores float64, kinds []kind) *ceilingTable {
+func newCeilingTable(empty demand, kinds []kind) *ceilingTable {
 	if len(slices.Compact(slices.Clone(kinds))) != 1 {
 		return nil
 	}
 	t := new(ceilingTable)
-	t.perCore = float64(len(t.batch)-1) / cores
+	t.perCore = float64(len(t.batch)-1) / empty.cores
 	for i := range t.batch {
-		d := demand{cores: cores}
+		d := empty
 		d.add(&kinds[0], float64(i)/t.perCore)
 		t.batch[i] = float32(harmless(&d, kinds[:1], 14))
 	}

@@ -1,7 +1,9 @@
 package simnode
 
 import (
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sublet.example/sublet/mono"
@@ -13,6 +15,7 @@ import (
 type Live struct {
 	origin mono.Time
 	step   func()
+	turns  atomic.Int32 // It holds so many.
 
 	mu      sync.Mutex
 	machine *Machine
@@ -53,8 +56,38 @@ func (l *Live) Unlock() {
 	l.mu.Unlock()
 }
 
+// shortestStall is the least wait for a CPU that is recorded.
+const shortestStall = 500 * time.Millisecond
+
+// growStack gives a new goroutine the stack that a step needs. In mid-step that would cost a walk of every frame.
+//
+//go:noinline
+func growStack(i int) byte {
+	var frame [12 << 10]byte
+	return frame[i]
+}
+
+// turns has a process's machines step in the order in which they fell due, and leaves one thread to their connections. Go's own
+// queues are unfair when they are long: a few machines would wait for seconds while the rest kept time.
+var turns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
+
+// EndTurn lets other machines step. Call it after pausing the agent, which may have been in mid-step.
+func (l *Live) EndTurn() {
+	for range l.turns.Swap(0) {
+		<-turns
+	}
+}
+
 func (l *Live) fire() {
+	turns <- struct{}{}
+	l.turns.Add(1)
+	defer l.EndTurn()
+	growStack(0)
+	woke := mono.Now().Sub(l.origin) // Before the lock, so that an agent which holds that is not taken for the harness's fault.
 	l.Lock()
+	if late := woke - l.timerAt; late >= shortestStall && !l.stopped {
+		l.machine.tap.Stalled(l.machine.At(), late)
+	}
 	owed := l.owed && !l.stopped && l.machine.Running()
 	l.owed, l.timerAt = false, Never
 	l.Unlock()

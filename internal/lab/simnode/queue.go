@@ -18,6 +18,8 @@ type demand struct {
 	sum       float64 // The sum of D.
 	sensitive float64 // The sum of D x interference.
 	requests  float64 // A second.
+	// Ushers bring batch's threads to idle cores, and the services' threads to those that run batch.
+	followed, fetched bool
 }
 
 func (d *demand) add(k *kind, cores float64) {
@@ -42,6 +44,7 @@ type queue struct {
 	crowding float64 // B / I.
 	load     float64 // A.
 	cores    float64 // c.
+	withheld float64 // C - c: the cores of batch's that the services can't count on.
 	waits    float64 // The chance that a request waits.
 	decay    float64 // How fast the chance of a longer wait falls, a second.
 	backlog  float64 // The wait behind carried work.
@@ -54,7 +57,10 @@ func (d *demand) queue(batch float64) queue {
 		q.crowding = batch / d.idle()
 		q.load += d.sensitive * q.crowding
 		yielded := max(0, 0.95-q.load/d.cores)
-		q.cores -= (1 - yielded) * batch
+		if q.withheld = (1 - yielded) * batch; d.fetched {
+			q.withheld *= unfetched
+		}
+		q.cores -= q.withheld
 	}
 	// Rounding must not let a queue that batch has filled exactly pass for one with room.
 	if q.jammed = q.load >= q.cores*(1-1e-12); !q.jammed && q.load > 0 {

@@ -91,7 +91,7 @@ func TestAgreesWithTheKernelOnWhichControlsHold(t *testing.T) {
 func TestCeilingIsTheLargestHarmlessBatch(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 3))
 	for _, cores := range []float64{8, 32, 256} {
-		table := newCeilingTable(cores, []kind{web, web})
+		table := newCeilingTable(demand{cores: cores}, []kind{web, web})
 		for range 60 {
 			d := demand{cores: cores}
 			d.add(&web, cores*r.Float64())
@@ -103,7 +103,7 @@ func TestCeilingIsTheLargestHarmlessBatch(t *testing.T) {
 			near(t, "by halving", harmless(&d, []kind{web}, 8), want, grain+d.room()/512)
 		}
 	}
-	if newCeilingTable(8, []kind{web, {work: 1}}) != nil {
+	if newCeilingTable(demand{cores: 8}, []kind{web, {work: 1}}) != nil {
 		t.Error("a table can't serve services of two kinds")
 	}
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bufio"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"errors"
@@ -19,12 +20,35 @@ import (
 
 // Found makes an empty data folder the named member's, and the first of a new cluster. Call it for one member only:
 // the others start empty, and copy from that one. It returns [raftlog.ErrFounded] for a folder that has a cluster.
-func Found(dir, name string, members []Peer) (grant.ClusterID, error) {
-	return raftlog.Found(dir, name, members, emptyLedger)
+// The lease is its [ledger.Limits.Lease], or zero for the default.
+func Found(dir, name string, members []Peer, lease time.Duration) (grant.ClusterID, error) {
+	return raftlog.Found(dir, name, members, emptyLedger(lease))
 }
 
-func emptyLedger(cluster grant.ClusterID, w io.Writer) error {
-	return writeLedger(w, ledger.New(cluster, ledger.DefaultLimits))
+func emptyLedger(lease time.Duration) raftlog.Genesis {
+	limits := ledger.DefaultLimits
+	limits.Lease = cmp.Or(lease, limits.Lease)
+	return func(cluster grant.ClusterID, w io.Writer) error { return writeLedger(w, ledger.New(cluster, limits)) }
+}
+
+// LeaseLimit is a [ledger.Limits.Lease] that can be a flag.
+type LeaseLimit time.Duration
+
+// UnmarshalText reads a duration, and checks it.
+func (l *LeaseLimit) UnmarshalText(text []byte) error {
+	d, err := time.ParseDuration(string(text))
+	*l = LeaseLimit(d)
+	return cmp.Or(err, l.check())
+}
+
+// MarshalText writes a duration.
+func (l LeaseLimit) MarshalText() ([]byte, error) { return []byte(time.Duration(l).String()), nil }
+
+func (l LeaseLimit) check() error {
+	if d := time.Duration(l); d < ledger.DefaultMaxLease || d > ledger.MaxLease {
+		return fmt.Errorf("the longest lease must be from %v to %v, not %v", ledger.DefaultMaxLease, ledger.MaxLease, d)
+	}
+	return nil
 }
 
 func writeLedger(w io.Writer, l *ledger.Ledger) error {
@@ -34,11 +58,10 @@ func writeLedger(w io.Writer, l *ledger.Ledger) error {
 }
 
 // Restore is Found with what [ReadBackup] returned. The cluster gets a new id, so that no version, cursor or member of
-// the old one can be mistaken for its own. MaxLease is the longest lease that the old one may have given. Once the cluster has
-// the newest format, a longer one of the brokers' counts too.
-func Restore(dir, name string, members []Peer, l *ledger.Ledger, maxLease time.Duration) (grant.ClusterID, error) {
+// the old one can be mistaken for its own.
+func Restore(dir, name string, members []Peer, l *ledger.Ledger) (grant.ClusterID, error) {
 	return raftlog.Found(dir, name, members, func(cluster grant.ClusterID, w io.Writer) error {
-		l.Restart(cluster, maxLease)
+		l.Restart(cluster, cmp.Or(l.LeaseLimit(), ledger.MaxLease))
 		l.ResetTallies()
 		return writeLedger(w, l)
 	})
@@ -91,8 +114,12 @@ func done(err error) (*pb.DoneResponse, error) {
 	}
 }
 
-func (a admin) Found(ctx context.Context, _ *pb.FoundRequest) (*pb.DoneResponse, error) {
-	return done(a.log.Found(ctx, emptyLedger))
+func (a admin) Found(ctx context.Context, r *pb.FoundRequest) (*pb.DoneResponse, error) {
+	lease := time.Duration(r.GetLeaseLimit())
+	if err := LeaseLimit(lease).check(); lease != 0 && err != nil {
+		return done(err)
+	}
+	return done(a.log.Found(ctx, emptyLedger(lease)))
 }
 
 func (a admin) GoOnWithout(_ context.Context, r *pb.MemberRequest) (*pb.DoneResponse, error) {

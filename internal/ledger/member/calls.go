@@ -2,6 +2,9 @@ package member
 
 import (
 	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
@@ -16,8 +19,24 @@ import (
 
 type ledgerClient = ledgerv1connect.LedgerServiceClient
 
+// A client's calls share two connections of maxProposals streams. The reads that schedulers can multiply wait for their turn at
+// these bounds, so that commits never wait for a stream, nor behind many look-ups in the leader's log, where each is an entry.
+const maxLookups, maxEndsReads = 256, 4096
+
 func ask[Q, A any](ctx context.Context, c *Client, method func(ledgerClient, context.Context, *Q) (*A, error), request *Q) (*A, error) {
 	return onLeader(ctx, c, func(ctx context.Context, r *remote) (*A, error) { return method(r.ledger, ctx, request) })
+}
+
+func askInTurn[Q, A any](
+	ctx context.Context, c *Client, turns *semaphore.Weighted, method func(ledgerClient, context.Context, *Q) (*A, error), request *Q,
+) (*A, error) {
+	return onLeader(ctx, c, func(ctx context.Context, r *remote) (*A, error) {
+		if err := turns.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer turns.Release(1)
+		return method(r.ledger, ctx, request)
+	})
 }
 
 // Commit commits a batch, and returns its result. Concurrent calls share their disk syncs, and may pass each other.
@@ -44,7 +63,7 @@ func (c *Client) Ends(ctx context.Context, pool string, after grant.Cursor, limi
 		response, _ = service{c.local}.readEnds(request)
 	}
 	if len(response.GetRecords()) == 0 {
-		if response, err = ask(ctx, c, ledgerClient.ReadEnds, request); err != nil {
+		if response, err = askInTurn(ctx, c, c.endsReads, ledgerClient.ReadEnds, request); err != nil {
 			return api.Ends{}, err
 		}
 	}
@@ -71,7 +90,7 @@ func (c *Client) Opened(ctx context.Context, session api.Session) (api.Opened, e
 
 // Get returns the records of those ids that have one, in their order. It takes up to [MaxPage].
 func (c *Client) Get(ctx context.Context, ids ...container.ID) ([]container.Record, error) {
-	m, err := ask(ctx, c, ledgerClient.Get, &pb.GetRequest{Ids: apipb.Each(ids, text[string])})
+	m, err := askInTurn(ctx, c, c.gets, ledgerClient.Get, &pb.GetRequest{Ids: apipb.Each(ids, text[string])})
 	return apipb.Each(m.GetRecords(), recordFrom), err
 }
 
@@ -101,7 +120,7 @@ func filterFrom(m *pb.ListRequest) ledger.Filter {
 // Owners returns the broker that holds each node's open link, which is zero for a node that has none.
 // It takes up to [MaxPage].
 func (c *Client) Owners(ctx context.Context, nodes []string) ([]api.Broker, error) {
-	m, err := ask(ctx, c, ledgerClient.Owners, &pb.OwnersRequest{Nodes: nodes})
+	m, err := askInTurn(ctx, c, c.owners, ledgerClient.Owners, &pb.OwnersRequest{Nodes: nodes})
 	return apipb.Each(m.GetOwners(), addressFrom), err
 }
 
@@ -126,7 +145,8 @@ type Overview struct {
 	Policies       []ledger.Policy // Oldest first. The last is in force.
 	Revoked        ledger.Revoked
 	Nodes, Records int
-	Format         uint32 // It is below [ledger.Format] until every member and broker has been upgraded.
+	Format         uint32        // It is below [ledger.Format] until every member and broker has been upgraded.
+	LeaseLimit     time.Duration // As [ledger.Limits.Lease].
 }
 
 // Overview returns the pools, brokers and policies.
@@ -135,7 +155,7 @@ func (c *Client) Overview(ctx context.Context) (Overview, error) {
 	return Overview{
 		Cluster: grant.ClusterID(m.GetCluster()), Now: stampFrom(m.GetNow()), Pools: apipb.Each(m.GetPools(), poolStatusFrom),
 		Peers: apipb.Each(m.GetPeers(), peerFrom), Policies: apipb.Each(m.GetPolicies(), policyFrom), Revoked: revokedFrom(m.GetRevoked()),
-		Nodes: int(m.GetNodes()), Records: int(m.GetRecords()), Format: m.GetFormat(),
+		Nodes: int(m.GetNodes()), Records: int(m.GetRecords()), Format: m.GetFormat(), LeaseLimit: time.Duration(m.GetLeaseLimit()),
 	}, err
 }
 

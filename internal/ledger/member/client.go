@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/raftlog"
@@ -51,6 +52,8 @@ type Client struct {
 	ctx       context.Context
 	close     context.CancelFunc
 	watchers  sync.WaitGroup
+
+	gets, owners, endsReads *semaphore.Weighted
 
 	mu           sync.Mutex
 	remotes      []*remote
@@ -98,6 +101,7 @@ func NewClient(options ClientOptions) (*Client, error) {
 		}, 3*connectTimeout),
 		Protocols: onlyHTTP2(), HTTP2: http2Config(), MaxConnsPerHost: 2, DisableCompression: true,
 	}}
+	c.gets, c.owners, c.endsReads = semaphore.NewWeighted(maxLookups), semaphore.NewWeighted(maxLookups), semaphore.NewWeighted(maxEndsReads)
 	c.ctx, c.close = context.WithCancel(context.Background())
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -37,7 +37,7 @@ func storyOfFormat4() [][]byte {
 
 func toldInTheirTerms(entries [][]byte) *state {
 	head := contentOf(newState().ledger).Head
-	head.Format = ledger.Format4 // Later entries raise it.
+	head.Format, head.Limits.Lease = ledger.Format4, 0 // Later entries raise it.
 	s := &state{ledger: must(must(ledger.Load(head)).Ledger())}
 	for _, data := range entries {
 		var entry pb.Entry

@@ -22,7 +22,8 @@ func TestSavedSamplesOfFormat5Open(t *testing.T) {
 			t.Errorf("%s gives the leaps %+v, at %+v", from, leaps, l.Now())
 		}
 		for i := range uint64(40) {
-			l.Apply(&ledger.Entry{Term: 3, Elapsed: time.Second, Batches: []ledger.Batch{{Cluster: 7, Broker: 1, Seq: 4 + i, Tick: new(ledger.Tick)}}})
+			tick := ledger.Batch{Cluster: 7, Broker: 1, Seq: 4 + i, Tick: new(ledger.Tick)}
+			l.Apply(&ledger.Entry{Format: ledger.Format5, Term: 3, Elapsed: time.Second, Batches: []ledger.Batch{tick}})
 		}
 		if r, _ := l.Get("runs"); r.End.Reason != container.NodeLost {
 			t.Errorf("by %s, a container whose lease no link has renewed is %v", from, r.State)

@@ -19,14 +19,14 @@ func headTo(h ledger.Head) *pb.Head {
 		Format: h.Format, SessionFloor: h.SessionFloor, DoubtUntil: int64(h.DoubtUntil), RolledBackAt: int64(h.RolledBackAt),
 		StraysUntil: int64(h.StraysUntil), StraysLimit: int64(h.StraysLimit), Earlier: apipb.Each(h.Earlier, number[uint64]),
 		ColdAt: int64(h.ColdAt), BeganAt: int64(h.BeganAt), Wall: h.Wall, DoubtedFrom: h.DoubtedFrom, DoubtedAbove: h.DoubtedAbove,
-		Leaps: apipb.Each(h.Leaps, leapTo),
+		Leaps: apipb.Each(h.Leaps, leapTo), LeaseLimit: int64(h.Limits.Lease), ColdUntil: int64(h.ColdUntil),
 	}
 }
 
 func headFrom(m *pb.Head) ledger.Head {
 	return ledger.Head{
 		Cluster: grant.ClusterID(m.GetCluster()), Restored: m.GetRestored(),
-		Limits: ledger.Limits{History: int(m.GetHistoryLimit()), Unread: int(m.GetUnreadLimit())},
+		Limits: ledger.Limits{History: int(m.GetHistoryLimit()), Unread: int(m.GetUnreadLimit()), Lease: time.Duration(m.GetLeaseLimit())},
 		Term:   m.GetTerm(), Now: stampFrom(m.GetNow()), EraStart: time.Duration(m.GetEraStart()), Counter: m.GetCounter(),
 		OldLeasesEnd: time.Duration(m.GetOldLeasesEnd()),
 		Pools:        apipb.Each(m.GetPools(), poolFrom), Brokers: apipb.Each(m.GetBrokers(), brokerFrom), Policies: apipb.Each(m.GetPolicies(), policyFrom),
@@ -35,7 +35,7 @@ func headFrom(m *pb.Head) ledger.Head {
 		DoubtUntil: time.Duration(m.GetDoubtUntil()), RolledBackAt: time.Duration(m.GetRolledBackAt()), StraysUntil: time.Duration(m.GetStraysUntil()),
 		ColdAt: time.Duration(m.GetColdAt()), BeganAt: time.Duration(m.GetBeganAt()), Wall: m.GetWall(), DoubtedFrom: m.GetDoubtedFrom(),
 		StraysLimit: time.Duration(m.GetStraysLimit()), Earlier: apipb.Each(m.GetEarlier(), number[grant.ClusterID]), DoubtedAbove: m.GetDoubtedAbove(),
-		Leaps: apipb.Each(m.GetLeaps(), leapFrom),
+		Leaps: apipb.Each(m.GetLeaps(), leapFrom), ColdUntil: time.Duration(m.GetColdUntil()),
 	}
 }
 

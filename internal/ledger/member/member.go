@@ -54,14 +54,13 @@ type Member struct {
 	appliedIn atomic.Uint64 // A term in which it has applied all that earlier leaders committed.
 
 	oldBrokerCalled atomic.Pointer[time.Time] // When a broker of an older release last proposed, if one has.
-	upgradeOverdue  atomic.Bool               // It has led for upgradeAfter with no such call, and some member holds the upgrade up.
 }
 
 // Start checks the data folder and starts a member on a plain TCP listener, which it closes when it is closed or
 // fails to start. It does not wait for the other members, nor for a cluster to be founded.
 func Start(listener net.Listener, options Options) (*Member, error) {
 	options = options.WithDefaults()
-	options.Reads, options.Gather = cmp.Or(options.Reads, ledger.Format), gather
+	options.Reads, options.LeastReads, options.Gather = cmp.Or(options.Reads, ledger.Format), oldestPeer, gather
 	if id := options.Credentials.Identity(); id.Role != pki.Broker {
 		return nil, errors.Join(fmt.Errorf("a member needs a broker's certificate, and this is that of %v", id), listener.Close())
 	}
@@ -87,6 +86,9 @@ func Start(listener net.Listener, options Options) (*Member, error) {
 	go m.keepUpgrading()
 	return m, nil
 }
+
+// SetOverloaded is as in [raftlog.Log.SetOverloaded].
+func (m *Member) SetOverloaded(is bool) { m.log.SetOverloaded(is) }
 
 func (m *Member) divert(conn *tls.Conn) bool {
 	isRaft := conn.ConnectionState().NegotiatedProtocol == raftlog.ALPN

@@ -32,7 +32,7 @@ func (c *Client) order(ctx context.Context, method func(adminClient, context.Con
 
 // Found starts a cluster on members that are all running with empty folders, and waits for its first leader. It
 // waits for members that are not running yet. If any of them has a cluster, it returns [raftlog.ErrFounded].
-func (c *Client) Found(ctx context.Context) error {
+func (c *Client) Found(ctx context.Context, lease LeaseLimit) error {
 	var status Status
 	founded := func(r Report) bool { return r.Standing.Cluster != 0 }
 	err := c.Await(ctx, func(s Status) (absent error) {
@@ -52,7 +52,7 @@ func (c *Client) Found(ctx context.Context) error {
 	_, remotes := c.view()
 	// Always the first by name, so that two operators can't found two clusters.
 	first := slices.MinFunc(remotes, func(a, b *remote) int { return strings.Compare(a.peer.Name, b.peer.Name) })
-	if _, err := first.admin.Found(ctx, &pb.FoundRequest{}); err != nil {
+	if _, err := first.admin.Found(ctx, &pb.FoundRequest{LeaseLimit: int64(lease)}); err != nil {
 		return plain(err)
 	}
 	return c.StepDown(ctx, "") // Nobody has that name, so this only waits for a commit.

@@ -6,13 +6,19 @@ import (
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/ledger/member/membertest"
 	"sublet.example/sublet/internal/pki"
 )
 
-func TestALeaderWaitsOutTheBrokersLongestLeaseAfterARollbackThoughAMemberIsDown(t *testing.T) {
+func TestALeaderWaitsOutItsLongestLeaseAfterARollbackThoughAMemberIsDown(t *testing.T) {
 	t.Parallel()
-	c := membertest.Run(t, "a", "b", "c")
+	c := membertest.New(t, "a", "b", "c")
+	if _, err := member.Found(c.Dir("a"), "a", c.Peers(), ledger.MaxLease); err != nil {
+		t.Fatal(err)
+	}
+	c.Start(c.Names...)
+	c.Settle()
 	client, ctx := c.Client(pki.Broker), c.Context()
 	c.Kill("c")
 	until := func(what string, done func() bool) {
@@ -32,7 +38,7 @@ func TestALeaderWaitsOutTheBrokersLongestLeaseAfterARollbackThoughAMemberIsDown(
 		if _, err := w.Commit(ctx, ledger.Batch{Seen: api.Stamp{At: time.Hour}}); err != nil {
 			return false
 		}
-		if _, err := client.Commit(ctx, &ledger.Batch{Join: &api.Broker{Name: "b"}, MaxLease: ledger.MaxLease}); err != nil {
+		if _, err := client.Commit(ctx, &ledger.Batch{Join: &api.Broker{Name: "b"}}); err != nil {
 			return false
 		}
 		missing, _, _, err := client.ListMissing(ctx, "", "", 1)

@@ -121,6 +121,7 @@ func tickedTo(t ledger.Ticked) *pb.Ticked {
 		Policy: optionalTo(t.Policy, policyTo), Revoked: optionalTo(t.Revoked, revokedTo),
 		Closures: apipb.Each(t.Closures, closureTo), SinceRollback: int64(t.SinceRollback), Strays: t.Strays,
 		Earlier: apipb.Each(t.Earlier, number[uint64]), DoubtedFrom: t.DoubtedFrom, SinceForerunner: int64(t.SinceForerunner),
+		LeaseLimit: int64(t.LeaseLimit), StraysFor: int64(t.StraysFor),
 	}
 }
 
@@ -130,6 +131,7 @@ func tickedFrom(m *pb.Ticked) ledger.Ticked {
 		Policy: optionalFrom(m.GetPolicy(), policyFrom), Revoked: optionalFrom(m.GetRevoked(), revokedFrom),
 		Closures: apipb.Each(m.GetClosures(), closureFrom), SinceRollback: time.Duration(m.GetSinceRollback()), Strays: m.GetStrays(),
 		Earlier: apipb.Each(m.GetEarlier(), number[grant.ClusterID]), DoubtedFrom: m.GetDoubtedFrom(),
-		SinceForerunner: time.Duration(m.GetSinceForerunner()),
+		SinceForerunner: time.Duration(m.GetSinceForerunner()), LeaseLimit: time.Duration(m.GetLeaseLimit()),
+		StraysFor: time.Duration(m.GetStraysFor()),
 	}
 }

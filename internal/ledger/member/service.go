@@ -55,9 +55,6 @@ func (s service) Commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitRes
 	if r.GetPlannedAt() != nil || r.GetSourcePlannedAt() != nil {
 		return s.proposeCommand(ctx, format, r)
 	}
-	if format < ledger.Format5 && hasStopReason(r.GetBatch()) && s.upgradeIsNear() {
-		return s.proposeWithoutStops(ctx, format, r.GetBatch())
-	}
 	return s.propose(ctx, format, r.GetBatch())
 }
 
@@ -81,7 +78,10 @@ func (s service) ReadEnds(ctx context.Context, r *pb.ReadEndsRequest) (*pb.ReadE
 	timeout := time.NewTimer(endsPoll)
 	defer timeout.Stop()
 	for {
-		changed := s.state.changed.Next()
+		var changed <-chan struct{}
+		if err := s.state.read(func(l *ledger.Ledger) { changed = s.state.ends.next(l, r.GetPool()) }); err != nil {
+			return nil, unavailable(err)
+		}
 		ends, err := s.readEnds(r)
 		if err != nil || len(ends.GetRecords()) > 0 || ends.GetExpired() {
 			return ends, err
@@ -218,7 +218,7 @@ func (s service) Overview(ctx context.Context, _ *pb.OverviewRequest) (*pb.Overv
 		response = &pb.OverviewResponse{
 			Cluster: uint64(l.Cluster()), Now: stampTo(l.Now()), Pools: apipb.Each(l.Pools(), poolStatusTo), Peers: apipb.Each(l.Peers(), peerTo),
 			Policies: apipb.Each(l.Policies(), policyTo), Revoked: revokedTo(l.Revoked()), Nodes: int64(nodes), Records: int64(records),
-			Format: l.Format(),
+			Format: l.Format(), LeaseLimit: int64(l.LeaseLimit()),
 		}
 	})
 	return response, err

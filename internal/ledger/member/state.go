@@ -30,7 +30,7 @@ func clockFrom(m *pb.Clock) clock { return clock{m.GetTerm(), mono.Time(m.GetAt(
 
 // state is the ledger as a [raftlog.Machine].
 type state struct {
-	changed raftlog.Signal
+	ends    endsWaits
 	revoked func(ledger.Revoked) // Hears of each change of the list, before the change is answered. Optional.
 
 	appliedFormat atomic.Uint32 // A copy of the ledger's, so that a proposal waits for no Apply.
@@ -59,7 +59,6 @@ func (s *state) Apply(term uint64, data []byte) (any, error) {
 	if entry.Format >= ledger.Format2 {
 		entry.Seed, entry.Cold = uint64(stamp.at), m.GetCold()
 	}
-	defer s.changed.Fire()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ledger == nil {
@@ -72,6 +71,7 @@ func (s *state) Apply(term uint64, data []byte) (any, error) {
 	s.clock = stamp
 	result := &s.ledger.Apply(&entry)[0]
 	s.appliedFormat.Store(s.ledger.Format())
+	s.ends.wake(s.ledger)
 	if change := entry.Batches[0].SetPolicy; change != nil && (result.SetPolicy == ledger.Done || result.SetPolicy == ledger.Unchanged) {
 		s.commands.note(change, result.Stamp)
 	}
@@ -107,11 +107,11 @@ func (s *state) Restore(r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	defer s.changed.Fire()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ledger, s.clock, s.commands = l, at, commands{since: l.Now()}
 	s.appliedFormat.Store(l.Format())
+	s.ends.wake(l)
 	s.tellRevokedLocked()
 	return nil
 }

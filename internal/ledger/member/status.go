@@ -162,7 +162,7 @@ func (s Status) trouble(name string, leaving ...string) string {
 		}
 	}
 	if leader, led := s.Leader(); led && name != leader.Name && !own.Current(leader) {
-		return name + " is not keeping up with the leader"
+		return strings.TrimSuffix(name+" is not keeping up with the leader: "+own.Slowness(name), ": ")
 	}
 	return ""
 }

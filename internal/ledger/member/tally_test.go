@@ -13,7 +13,7 @@ func TestARestoredLedgerCountsEndsFromZero(t *testing.T) {
 	if contentOf(old).Head.Pools[0].Ended == (container.Tally{}) {
 		t.Fatal("the story has no end")
 	}
-	must(Restore(dir, "a", []Peer{{Name: "a", Address: "a.test:7401"}}, old, 0))
+	must(Restore(dir, "a", []Peer{{Name: "a", Address: "a.test:7401"}}, old))
 	var backup bytes.Buffer
 	must(0, Salvage(dir, &backup))
 	if ended := contentOf(must(ReadBackup(&backup))).Head.Pools[0].Ended; ended != (container.Tally{}) {

@@ -16,7 +16,6 @@ import (
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
@@ -52,11 +51,11 @@ func formatRises(t *testing.T) {
 	m, stop := aloneInAnOldFormat(t, ledger.Format)
 	defer stop()
 	asOldBroker := func() error {
-		_, err := service{m}.Commit(t.Context(), &pb.CommitRequest{Format: ledger.Format1, Reads: ledger.Format2})
+		_, err := service{m}.Commit(t.Context(), &pb.CommitRequest{Format: ledger.Format1, Reads: ledger.Format5})
 		return err
 	}
 	for until := time.Now().Add(upgradeAfter + 4*time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
-		if _ = asOldBroker(); m.state.format() > ledger.Format2 {
+		if _ = asOldBroker(); m.state.format() > ledger.Format5 {
 			t.Fatal("it rose beside an older broker")
 		}
 	}
@@ -70,82 +69,47 @@ func formatRises(t *testing.T) {
 	}
 }
 
-func TestAStopWaitsForItsReasonToBeKeptOnlyWhileTheUpgradeIsNear(t *testing.T) {
-	for name, c := range map[string]struct {
-		memberReads   uint32
-		oldBrokerRuns bool
-		reason, kept  container.StopReason
-		within        time.Duration
-	}{
-		"all are upgraded":     {ledger.Format, false, container.StopJob, container.StopJob, upgradeAfter + time.Second},
-		"it has no reason":     {ledger.Format, false, 0, 0, 0},
-		"a broker is older":    {ledger.Format, true, container.StopJob, 0, 0},
-		"a member holds it up": {ledger.Format4, false, container.StopJob, 0, upgradeAfter + time.Second},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			m, stop := aloneInAnOldFormat(t, c.memberReads)
-			defer stop()
-			for !m.Leads() {
-				time.Sleep(100 * time.Millisecond)
-			}
-			asOldBroker := func() {
-				must(service{m}.Commit(t.Context(), &pb.CommitRequest{Format: ledger.Format1, Reads: ledger.Format4}))
-			}
-			commit := func(b ledger.Batch) *ledger.Result {
-				return resultFrom(must(service{m}.Commit(t.Context(), commitRequest(&b))).GetResult())
-			}
-			asOldBroker()
-			joined, seq := commit(ledger.Batch{Join: &api.Broker{Name: "b"}}), uint64(0)
-			tickWith := func(b ledger.Batch) *ledger.Result {
-				seq++
-				b.Cluster, b.Broker, b.Seq, b.Tick = joined.Cluster, joined.Joined, seq, new(ledger.Tick)
-				return commit(b)
-			}
-			first := tickWith(ledger.Batch{Attaches: []ledger.Attach{{Node: "n", Attempt: 1}}, Opens: []ledger.Open{{Pool: "p"}}})
-			session := api.Session{Cluster: joined.Cluster, Pool: "p", Number: first.Opens[0].Session}
-			tickWith(ledger.Batch{Allocates: []ledger.Allocate{{ID: "member", Session: session, Node: "n", Epoch: first.Attaches[0].Epoch}}})
-			if time.Sleep(oldBrokerGone); c.oldBrokerRuns {
-				asOldBroker()
-			}
-			stops := ledger.Batch{Stops: []ledger.Stop{{ID: "member", Session: session, Reason: c.reason}}}
-			for began := time.Now(); tickWith(stops).Stops[0].Verdict == ledger.Deferred; time.Sleep(100 * time.Millisecond) {
-				if time.Since(began) >= c.within {
-					t.Fatalf("%s, and the stop is still deferred after %v", name, c.within)
-				}
-			}
-			if r, _ := m.state.ledger.Get("member"); !r.Stopping || r.StopReason != c.kept {
-				t.Errorf("%s, and the ledger has %+v", name, r)
-			}
-		})
-	}
-}
-
-func TestStopsWaitForTheUpgradeOnlyOnceThoughItsLeadersChange(t *testing.T) {
+func TestAStopIsMadeAtOnceAndKeepsItsReasonOnAnOldDiskWhoseLeadersChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // For its goroutines' last timers.
 		start := starterInAnOldFormat(t, ledger.Format)
-		deferredAfterAShortLead := func() bool {
+		for _, id := range []container.ID{"first", "second", "third"} {
 			m := start()
-			defer m.Close()
 			for !m.Leads() {
 				time.Sleep(100 * time.Millisecond)
 			}
 			commit := func(b ledger.Batch) *ledger.Result {
 				return resultFrom(must(service{m}.Commit(t.Context(), commitRequest(&b))).GetResult())
 			}
-			time.Sleep(upgradeAfter / 2)
 			joined := commit(ledger.Batch{Join: &api.Broker{Name: "b"}})
-			stops := []ledger.Stop{{ID: "member", Reason: container.StopJob}}
-			result := commit(ledger.Batch{Cluster: joined.Cluster, Broker: joined.Joined, Seq: 1, Tick: new(ledger.Tick), Stops: stops})
-			return result.Stops[0].Verdict == ledger.Deferred
-		}
-		var broken error
-		for began := time.Now(); broken == nil && deferredAfterAShortLead(); {
-			if waited := time.Since(began); waited > 3*upgradeAfter {
-				broken = fmt.Errorf("a stop is still deferred after %v", waited)
+			pool := string(id)
+			first := commit(ledger.Batch{
+				Cluster: joined.Cluster, Broker: joined.Joined, Seq: 1, Attaches: []ledger.Attach{{Node: pool, Attempt: 1}}, Opens: []ledger.Open{{Pool: pool}},
+			})
+			session := api.Session{Cluster: joined.Cluster, Pool: pool, Number: first.Opens[0].Session}
+			commit(ledger.Batch{
+				Cluster: joined.Cluster, Broker: joined.Joined, Seq: 2, Allocates: []ledger.Allocate{{ID: id, Session: session, Node: pool, Epoch: first.Attaches[0].Epoch}},
+			})
+			commit(ledger.Batch{Cluster: joined.Cluster, Broker: joined.Joined, Seq: 3, Stops: []ledger.Stop{{ID: id, Session: session, Reason: container.StopJob}}})
+			_ = m.Close()
+			if r, _ := m.state.ledger.Get(id); !r.Stopping || r.StopReason != container.StopJob {
+				t.Errorf("the ledger has %+v", r)
 			}
 		}
-		knownbug.Shows(t, "stops-wait-with-each-leader", "still deferred", broken)
+	})
+}
+
+func TestABrokerFromBeforeTheLastReleaseIsRefusedThoughTheDiskIsOlderStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, stop := aloneInAnOldFormat(t, ledger.Format)
+		defer stop()
+		for !m.Leads() {
+			time.Sleep(100 * time.Millisecond)
+		}
+		_, err := service{m}.Commit(t.Context(), &pb.CommitRequest{Format: ledger.Format1, Reads: ledger.Format4})
+		if !strings.Contains(fmt.Sprint(err), "upgrade it") {
+			t.Errorf("it is told %v", err)
+		}
 	})
 }
 

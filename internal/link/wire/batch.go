@@ -35,12 +35,12 @@ func (b *batch) add(m Message) {
 	switch {
 	case m.Report != nil:
 		r := m.Report
-		b.size += itemSize * (len(r.Held) + len(r.Answers) + len(r.Ends))
+		b.size += itemSize * (len(r.Held) + len(r.Answers) + len(r.Ends) + len(r.Services))
 		b.reports = append(b.reports, *r)
 		m.Report = &b.reports[len(b.reports)-1]
 	case m.Order != nil:
 		o := m.Order
-		b.size += itemSize * (len(o.Starts) + len(o.Stops) + len(o.Settled) + len(o.Due))
+		b.size += itemSize * (len(o.Starts) + len(o.Stops) + len(o.Settled) + len(o.Due) + len(o.Briefs))
 		for _, s := range o.Starts {
 			b.size += apipb.SpecSize(s.Spec)
 		}

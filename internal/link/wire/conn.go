@@ -74,6 +74,13 @@ func (c *Conn) Peek() error {
 	return err
 }
 
+// Whole reports whether all of the next message is at hand, after a Peek.
+func (c *Conn) Whole() bool {
+	data, _ := c.reader.Peek(c.reader.Buffered())
+	size, n := binary.Uvarint(data)
+	return n > 0 && size <= uint64(len(data)-n)
+}
+
 // Receive returns the next message, checked against the link's limits. After an error the link is finished.
 func (c *Conn) Receive() (Message, error) {
 	var frame linkv1.Frame

@@ -28,16 +28,17 @@ func samples() []Message {
 		{Hello: &link.Hello{Node: "n1", Machine: "m1", Boot: "b", Cluster: 7, Seen: stamp, LastEpoch: 6, RevokedVersion: "v"}},
 		{Welcome: &link.Welcome{Cluster: 7, Epoch: 8, Pool: "p", Rejected: "no", Brokers: []string{"a:1"}, Stamp: stamp, Broker: 4}},
 		{Report: &link.Report{
-			Epoch: 8, Sent: 99, Beat: true, Offer: size(1), Falls: 2, Outlook: grant.Outlook{Minute: size(2), TenMinutes: size(3), Hour: size(4)},
-			Usage: link.Usage{Services: size(5), Requested: size(6), Batch: size(7), Reserve: size(8), Limit: size(9), Pressure: 0.5, Waiting: 3, Bound: link.BoundLatency},
-			Whole: true, Lease: grant.DefaultLease, Held: []link.Held{{ID: "a", Request: size(1)}},
+			Epoch: 8, Sent: 99, Beat: true, Offer: size(1), Falls: 2,
+			Outlook: grant.Outlook{Minute: size(2), TenMinutes: size(3), Hour: size(4), SmallPages: 1, SweptPages: 2, HugePages: 3, Room: grant.PageRoom{Small: 4, Swept: 5, Huge: 6}},
+			Usage:   link.Usage{Services: size(5), Requested: size(6), Batch: size(7), Reserve: size(8), Limit: size(9), Pressure: 0.5, Waiting: 3, Bound: link.BoundLatency, Ushers: 2},
+			Whole:   true, Lease: grant.DefaultLease, Held: []link.Held{{ID: "a", Request: size(1)}},
 			Answers: []link.Answer{{ID: "a"}, {ID: "b", Refusal: container.NoRoom}, {ID: "c", Refusal: container.NotAllowed, Disallowed: container.ItsMount}},
 			Ends:    []link.Ended{{ID: "c", End: container.End{Reason: container.ReclaimedMemory, ExitCode: 137, Detail: "why"}}},
 		}},
 		{Order: &link.Order{
 			Terms: link.Terms{
 				Version: version, Falls: 2, Target: size(3), Renews: 99, Lease: grant.DefaultLease,
-				Fit: true, FitWithin: time.Minute, NoSqueeze: true, Sharing: grant.Sharing{Patience: time.Hour, Surge: grant.Surge{CPUPercent: 90, Growth: grant.GiB}},
+				Fit: true, FitWithin: time.Minute, NoSqueeze: true, Sharing: grant.Sharing{Patience: time.Hour, Growing: true, Surge: grant.Surge{CPUPercent: 90, Growth: grant.GiB}},
 			},
 			Starts: []link.Start{{ID: "d", Version: version, Spec: &container.Spec{Command: []string{"true"}, Request: size(1)}}},
 			Stops:  []container.ID{"a"}, Settled: []container.ID{"c"}, Stamp: stamp, Adrift: true,

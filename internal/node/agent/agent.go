@@ -37,6 +37,7 @@ type Options struct {
 	Inputs     Inputs               // Nil means that no container reads its input.
 	Joined     func(pool string)    // Optional. It is called for each new link.
 	StoreSeen  func(link.StoreSeen) // Optional.
+	Briefed    func([]link.Brief)   // Optional. It is given all that a broker says of the node's services, whenever that changes.
 	Revoked    RevokedList          // Optional.
 	// AwaitLog returns once Logs has news for a query, or the context ends. Optional.
 	AwaitLog func(context.Context, link.LogQuery)
@@ -113,6 +114,7 @@ func Start(ctx context.Context, opts Options) (*Agent, error) {
 	ctx, stop := context.WithCancel(ctx)
 	a := &Agent{opts: opts, stop: stop, done: make(chan struct{}), self: introduction{boot: opts.Boot, part: opts.Part, seen: opts.Seen}}
 	cfg := Config{Node: opts.Node, Machine: opts.Machine, Labels: opts.Labels, Incarnation: link.Incarnation(rand.Uint64() | 1)}
+	cfg.Silent = (*outlet)(a).Silent
 	opts.Lock.Lock()
 	a.core = New(cfg, opts.Host, opts.Policy, (*outlet)(a))
 	a.core.Step(opts.Now())

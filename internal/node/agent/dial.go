@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/link/wire"
 )
 
 // MaxDials bounds the dials that one agent has under way.
@@ -41,29 +42,45 @@ func (a *Agent) keepLinked(ctx context.Context) {
 	}
 }
 
-// dial tries brokers in the Dialer's order until one answers or ctx ends. A slow dial goes on beside the next.
+// dial tries brokers in the Dialer's order until one answers or ctx ends. A slow dial goes on beside the next,
+// which comes later if a broker has said that the agent is in its line.
 func (a *Agent) dial(ctx context.Context, dialer *Dialer) dialled {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan dialled)
+	results, inLine := make(chan dialled), make(chan time.Duration, MaxDials)
+	ctx = wire.WhenInLine(ctx, func(wait time.Duration) {
+		select {
+		case inLine <- wait:
+		default:
+		}
+	})
 	broker, wait := dialer.Next()
 	timer := time.NewTimer(wait)
 	defer timer.Stop()
-	pending := map[string]bool{}
+	pending, returnAt := map[string]bool{}, map[string]time.Time{}
 	for {
 		select {
 		case <-ctx.Done():
 			return dialled{}
 		case <-timer.C:
-			if !pending[broker] && len(pending) < MaxDials {
+			deferred := time.Now().Before(returnAt[broker])
+			if !deferred && !pending[broker] && len(pending) < MaxDials {
 				pending[broker] = true
 				go a.dialOne(ctx, broker, results)
 			}
-			broker, wait = dialer.Next()
-			timer.Reset(max(wait, Hedge))
+			if broker, wait = dialer.Next(); deferred {
+				timer.Reset(wait)
+			} else {
+				timer.Reset(max(wait, Hedge))
+			}
+		case hold := <-inLine:
+			timer.Reset(hold)
 		case d := <-results:
 			if d.err == nil {
 				return d
+			}
+			if deferral, ok := errors.AsType[wire.Deferral](d.err); ok {
+				returnAt[d.broker] = time.Now().Add(deferral.ReturnIn)
 			}
 			a.opts.Log.Warn("dial failed", "broker", d.broker, "cause", d.err)
 			delete(pending, d.broker)

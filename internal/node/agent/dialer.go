@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -27,8 +28,9 @@ const (
 )
 
 // Dialer chooses which broker to dial next, and when. Each node has its own order of the brokers, so that losing
-// one moves only its nodes, and spreads them evenly over the rest.
+// one moves only its nodes, and spreads them evenly over the rest. It is safe for concurrent use.
 type Dialer struct {
+	mu       sync.Mutex
 	node     string
 	zones    link.Zones
 	zone     string // The node's.
@@ -49,6 +51,8 @@ func NewDialer(node string, brokers []string, seed uint64) *Dialer {
 
 // Learn adds the live brokers to the configured ones. Those that have left the list go last: they may only be restarting.
 func (d *Dialer) Learn(brokers []string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	order := slices.Concat(d.seeds, brokers)
 	rank := func(broker string) uint64 { return xxhash.Sum64String(d.node + "\x00" + broker) }
 	slices.SortFunc(order, func(a, b string) int { return cmp.Or(d.nearer(d.zone, a, b), cmp.Compare(rank(a), rank(b))) })
@@ -59,6 +63,8 @@ func (d *Dialer) Learn(brokers []string) {
 
 // LearnZones puts the brokers of the node's own zone first.
 func (d *Dialer) LearnZones(own string, zones link.Zones) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.zone, d.zones = own, zones
 	slices.SortStableFunc(d.order, func(a, b string) int { return d.nearer(own, a, b) })
 }
@@ -76,6 +82,8 @@ func (d *Dialer) nearer(zone, a, b string) int {
 
 // Next returns the broker to dial, and how long to wait first. The wait doubles with each failed round of all brokers.
 func (d *Dialer) Next() (broker string, wait time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	d.next %= len(d.order)
 	if d.failures == 0 && d.order[d.next] == d.last {
 		d.next = (d.next + 1) % len(d.order)
@@ -92,6 +100,8 @@ func (d *Dialer) Next() (broker string, wait time.Duration) {
 
 // Lost records the end of a link. After a steady one, dialling starts again from the node's first choice of the others.
 func (d *Dialer) Lost(broker string, lasted time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if lasted >= steadyAfter {
 		d.last, d.next, d.failures = broker, 0, 0
 	}
@@ -99,6 +109,8 @@ func (d *Dialer) Lost(broker string, lasted time.Duration) {
 
 // Others returns the brokers but one, in the node's order. Those of its zone, which may be lost with it, come last.
 func (d *Dialer) Others(than string) []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	others := slices.DeleteFunc(slices.Clone(d.order), func(broker string) bool { return broker == than })
 	slices.SortStableFunc(others, func(a, b string) int { return d.nearer(d.zones[than], b, a) })
 	return others

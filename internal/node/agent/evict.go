@@ -17,7 +17,7 @@ const (
 	// fadeNotice is the notice that a container gets once its lease is past its hold, or older than noticeFrom. Before that a
 	// renewal is likely, and a notice can't be taken back.
 	fadeNotice, noticeFrom = 2 * time.Second, 18 * time.Second
-	// emptyingTakes is the end of a hold in which a node that is costly to empty kills in batches.
+	// emptyingTakes is how long before the end of a hold that end comes in sight.
 	emptyingTakes = 9 * time.Second
 	// leaseNear is when the end of one container's lease comes in sight, as that of a node's shortest hold does. Each renewal may put it off.
 	leaseNear = 6 * time.Second
@@ -33,25 +33,25 @@ var dueDetails = map[container.Reason]string{
 	container.Drained:      "its pool was stopped",
 }
 
-// doom is the fate of a container that has been given notice.
-type doom struct {
+// eviction says when a container is to be killed, and why.
+type eviction struct {
 	at  mono.Time
 	why container.End
 }
 
-// doomOf reports whether a container has been given notice, by this agent or an earlier one.
-func (c *Core) doomOf(k *host.Container) (d doom, warned bool) {
-	if d, ours := c.doomed[k.ID]; ours || k.Phase != host.Warned {
+// pendingOf returns the eviction of a container that has been given notice, by this agent or an earlier one.
+func (c *Core) pendingOf(k *host.Container) (d eviction, warned bool) {
+	if d, ours := c.pending[k.ID]; ours || k.Phase != host.Warned {
 		return d, ours
 	}
-	return doom{k.Since.Add(k.Notice), cmp.Or(k.End, container.End{Reason: container.Stopped})}, true
+	return eviction{k.Since.Add(k.Notice), cmp.Or(k.End, container.End{Reason: container.Stopped})}, true
 }
 
-// evict carries out the policy's evictions, then those that the protocol asks for.
-func (c *Core) evict(now mono.Time, containers []host.Container) {
+// evictAll carries out the policy's evictions, then those that the protocol asks for.
+func (c *Core) evictAll(now mono.Time, containers []host.Container) {
 	for _, e := range c.decision.Evict {
 		if victim := c.find(e.ID); victim != nil {
-			c.retire(now, victim, e.Why, e.Within)
+			c.evict(now, victim, e.Why, e.Within)
 		}
 	}
 	for i := range containers {
@@ -62,7 +62,7 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 	if c.allocated.CPU <= c.unsqueezed() || c.leaving {
 		c.fittedAt = now
 	}
-	if c.blind == nil && c.unheld == nil {
+	if c.sampleErr == nil && c.enforceErr == nil {
 		c.workedAt = now
 	}
 	if !c.allocated.IsZero() {
@@ -76,12 +76,13 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 
 // killLead is how long before a deadline the kills must begin. It leaves the keeper time to take over, should the agent stop just then.
 func (c *Core) killLead() time.Duration {
-	return min(c.decision.ClearTime+envelope.Patience, c.longestLead())
+	return min(c.decision.Advice.ClearTime+envelope.AgentTimeout, c.longestLead())
 }
 
-// longestLead bounds killLead, since the first victims make time for the rest.
+// longestLead bounds killLead. The first victims make time for the rest, and a long lead would kill in every short outage.
 func (c *Core) longestLead() time.Duration { return min(c.lease.Hold/2, emptyingTakes*5/6) }
 
+// idle returns the CPU that the services left at the last step.
 func (c *Core) idle() grant.MilliCPU {
 	return max(0, c.sample.Capacity.CPU-c.decision.Usage.Services.CPU)
 }
@@ -89,11 +90,11 @@ func (c *Core) idle() grant.MilliCPU {
 // checkDue acts on the end of a container's notice, and on its deadline.
 func (c *Core) checkDue(now mono.Time, k *host.Container) {
 	if k.Phase == host.Warned {
-		if d, _ := c.doomOf(k); now >= d.at {
-			c.retire(now, k, d.why, 0)
+		if d, _ := c.pendingOf(k); now >= d.at {
+			c.evict(now, k, d.why, 0)
 		}
 	} else if now.Sub(k.Started) >= k.Deadline {
-		c.retire(now, k, container.End{Reason: container.PastDeadline, Detail: "it ran for longer than its deadline"}, k.Notice)
+		c.evict(now, k, container.End{Reason: container.PastDeadline, Detail: "it ran for longer than its deadline"}, k.Notice)
 	}
 }
 
@@ -105,49 +106,57 @@ func (c *Core) evictForLease(now mono.Time, lead time.Duration) {
 	}
 	why := container.End{Reason: container.LeaseExpired, Detail: fmt.Sprintf("the node's grant had not been renewed for %.0f s", age.Seconds())}
 	amount := c.amount
-	if c.holding(now) {
+	if c.leaseValid(now) {
 		// Whatever lies above the target is there only for work, and would follow every end down until the fade begins.
 		amount = amount.Min(c.terms.Target)
-	} else { // Little is lost by being early now, so allow for a surge in which the victims can't be hurried.
-		lead = max(lead, min(c.decision.SlowestClearTime, c.longestLead()))
+	} else { // Little is lost by being early now, so allow for a surge in which the victims can't be boosted.
+		lead = max(lead, min(c.decision.Advice.SlowestClearTime, c.longestLead()))
 	}
 	if age+lead > c.lease.Hold {
-		c.shed(now, c.lease.Fade(amount, age+lead), why, 0)
+		c.evictToFit(now, c.lease.Fade(amount, age+lead), why, 0)
 	}
 	if age > min(c.lease.Hold, noticeFrom) {
-		c.shed(now, c.lease.Fade(amount, age+lead+fadeNotice), why, fadeNotice)
+		containers := c.host.Containers()
+		for _, i := range c.victims(now, containers, c.lease.Fade(amount, age+lead+fadeNotice), fadeNotice) {
+			if k := &containers[i]; c.lease.Hold-age-lead <= k.Notice { // A shorter notice must not bring its kill forward.
+				c.evict(now, k, why, fadeNotice)
+			}
+		}
 	}
 }
 
 // evictForOperator meets a cap's or a drain's deadline as late as notice allows, so that work can finish by itself.
 func (c *Core) evictForOperator(now mono.Time, lead time.Duration) {
 	if c.fitBy != 0 && !c.allocated.Fits(c.terms.FitTo) {
-		c.fit(now, c.fitBy.Sub(now)-lead)
+		c.evictForCap(now, c.terms.FitTo, "fleet policy allows "+c.terms.FitTo.String(), c.fitBy.Sub(now)-lead)
+	}
+	if by := c.services.goneBy(); by != 0 {
+		c.evictForCap(now, grant.Resources{}, c.services.closedBy, by.Sub(now)-lead)
 	}
 	if c.sample.SwitchedOff {
 		c.switchOff(now, localNotice-lead)
 	}
 	if c.terms.NoSqueeze && now.Sub(c.fittedAt) >= unsqueezedFor {
 		keep := grant.Resources{CPU: c.unsqueezed(), Memory: c.allocated.Memory}
-		c.shed(now, keep, container.End{Reason: container.ReclaimedCPU, Detail: "the pool does not squeeze, and the services left " + keep.CPU.String() + " cores"}, 0)
+		c.evictToFit(now, keep, container.End{Reason: container.ReclaimedCPU, Detail: "the pool does not squeeze, and the services left " + keep.CPU.String() + " cores"}, 0)
 	}
 }
 
-// fit retires each victim only when its own notice just fits the time that is left.
-func (c *Core) fit(now mono.Time, left time.Duration) {
+// evictForCap evicts each victim only when its own notice just fits the time that is left.
+func (c *Core) evictForCap(now mono.Time, keep grant.Resources, detail string, left time.Duration) {
 	if left > c.longestNotice() {
 		return
 	}
-	why := container.End{Reason: container.Drained, Detail: "fleet policy allows " + c.terms.FitTo.String()}
+	why := container.End{Reason: container.Drained, Detail: container.Clip(detail)}
 	containers := c.host.Containers()
 	for i := range containers { // The lead varies, and one that has had its notice must not be replaced by another victim.
-		if k := &containers[i]; k.Phase == host.Warned && cmp.Or(c.doomed[k.ID].why, k.End) == why {
-			c.retire(now, k, why, left)
+		if k := &containers[i]; k.Phase == host.Warned && cmp.Or(c.pending[k.ID].why, k.End) == why {
+			c.evict(now, k, why, left)
 		}
 	}
-	for _, i := range c.victims(now, containers, c.terms.FitTo, left) {
+	for _, i := range c.victims(now, containers, keep, left) {
 		if k := &containers[i]; left <= k.Notice {
-			c.retire(now, k, why, left)
+			c.evict(now, k, why, left)
 		}
 	}
 }
@@ -160,7 +169,7 @@ func (c *Core) switchOff(now mono.Time, within time.Duration) {
 		if k.Phase == host.Warned {
 			left -= now.Sub(k.Since)
 		}
-		c.retire(now, k, container.End{Reason: container.Drained, Detail: "lending is switched off on the node"}, left)
+		c.evict(now, k, container.End{Reason: container.Drained, Detail: "lending is switched off on the node"}, left)
 	}
 }
 
@@ -178,7 +187,7 @@ func (c *Core) evictForPools(now mono.Time, lead time.Duration) {
 			notice = min(notice, fadeNotice)
 		}
 		if left := d.at.Sub(now) - lead; due && left <= notice {
-			c.retire(now, k, d.why, left)
+			c.evict(now, k, d.why, left)
 		}
 	}
 }
@@ -191,9 +200,11 @@ func (c *Core) unsqueezed() grant.MilliCPU {
 // evictForIgnorance keeps only what no service has requested, on a machine that can't be read or limited.
 func (c *Core) evictForIgnorance(now mono.Time) {
 	if c.sample.Closed != "" {
-		c.shed(now, grant.Resources{}, container.End{Reason: container.NodeFault, Detail: c.sample.Closed}, 0)
+		c.evictToFit(now, grant.Resources{}, container.End{Reason: container.NodeFault, Detail: c.sample.Closed}, 0)
 	}
-	if now.Sub(c.workedAt) < envelope.BlindFor-host.Step && (c.blind == nil || !c.decision.RaceAhead) {
+	tooLong := now.Sub(c.workedAt) >= envelope.BlindFor-host.Step
+	blindInASurge := c.sampleErr != nil && c.decision.Advice.ShortageAhead
+	if !tooLong && !blindInASurge {
 		return
 	}
 	spare := c.sample.Capacity.Sub(grant.Resources{Memory: c.sample.MemoryFloor + c.sample.OtherMemory})
@@ -201,16 +212,16 @@ func (c *Core) evictForIgnorance(now mono.Time) {
 		s := &c.sample.Services[i]
 		spare = spare.Beyond(s.Request.Max(grant.Resources{Memory: s.Memory}))
 	}
-	why := container.End{Reason: container.ReclaimedMemory, Detail: "the agent can't read or limit the machine: " + cmp.Or(c.blind, c.unheld).Error()}
-	c.shed(now, spare, why, 0)
+	why := container.End{Reason: container.ReclaimedMemory, Detail: "the agent can't read or limit the machine: " + cmp.Or(c.sampleErr, c.enforceErr).Error()}
+	c.evictToFit(now, spare, why, 0)
 }
 
 // evictForStaleLimit kills batch once the grant is under a CPU limit that can't be lowered. A container or its collapse may
 // use all of that limit, whatever it requested.
 func (c *Core) evictForStaleLimit(now mono.Time) {
 	if granted := c.lease.Fade(c.amount, now.Sub(c.leaseStart)).CPU; granted < c.inForce {
-		detail := "the grant fell to " + granted.String() + " cores, and the agent can't limit the machine: " + c.unheld.Error()
-		c.shed(now, grant.Resources{}, container.End{Reason: container.ReclaimedCPU, Detail: detail}, 0)
+		detail := "the grant fell to " + granted.String() + " cores, and the agent can't limit the machine: " + c.enforceErr.Error()
+		c.evictToFit(now, grant.Resources{}, container.End{Reason: container.ReclaimedCPU, Detail: detail}, 0)
 	}
 }
 
@@ -224,19 +235,19 @@ func (c *Core) longestNotice() time.Duration {
 	return longest
 }
 
-// shed retires containers until those that will outlast the given time fit keep.
-func (c *Core) shed(now mono.Time, keep grant.Resources, why container.End, within time.Duration) {
+// evictToFit evicts containers until those that will outlast the given time fit keep.
+func (c *Core) evictToFit(now mono.Time, keep grant.Resources, why container.End, within time.Duration) {
 	containers := c.host.Containers()
 	for _, i := range c.victims(now, containers, keep, within) {
-		c.retire(now, &containers[i], why, within)
+		c.evict(now, &containers[i], why, within)
 	}
 }
 
-// victims returns the places of those that shed would retire.
+// victims returns the places of those that evictToFit would evict.
 func (c *Core) victims(now mono.Time, containers []host.Container, keep grant.Resources, within time.Duration) []int {
 	by := now.Add(max(0, within))
 	staying := func(k *host.Container) grant.Resources {
-		if d, ok := c.doomOf(k); k.Phase >= host.Dying || ok && d.at <= by {
+		if d, ok := c.pendingOf(k); k.Phase >= host.Dying || ok && d.at <= by {
 			return grant.Resources{}
 		}
 		return k.Request
@@ -248,19 +259,19 @@ func (c *Core) victims(now mono.Time, containers []host.Container, keep grant.Re
 	return reclaim.Victims(containers, held.Beyond(keep), staying)
 }
 
-// retire ends a container within the given time, with as much of its notice as fits. An urgent call cuts short
+// evict ends a container within the given time, with as much of its notice as fits. An urgent call cuts short
 // the notice of an earlier one, but the first reason stands.
-func (c *Core) retire(now mono.Time, k *host.Container, why container.End, within time.Duration) {
+func (c *Core) evict(now mono.Time, k *host.Container, why container.End, within time.Duration) {
 	if k.Phase >= host.Dying {
 		return
 	}
 	why.Detail = container.Clip(why.Detail)
-	d := doom{now.Add(max(0, min(within, k.Notice))), why}
-	earlier, warned := c.doomOf(k)
+	d := eviction{now.Add(max(0, min(within, k.Notice))), why}
+	earlier, warned := c.pendingOf(k)
 	if warned {
-		d = doom{min(d.at, earlier.at), earlier.why}
+		d = eviction{min(d.at, earlier.at), earlier.why}
 	}
-	c.doomed[k.ID] = d
+	c.pending[k.ID] = d
 	if d.at <= now {
 		c.host.Kill(k.ID, d.why)
 	} else if !warned {
@@ -271,17 +282,18 @@ func (c *Core) retire(now mono.Time, k *host.Container, why container.End, withi
 // deadline returns how near the lease's fade or an operator's deadline is.
 func (c *Core) deadline(now mono.Time) envelope.Deadline {
 	soon := now.Add(c.killLead() + host.Step)
-	due, near := false, false
+	near := c.services.goneBy() != 0 && !c.allocated.IsZero()
+	due := near && c.services.goneBy() <= soon
 	for _, d := range c.due {
 		due = due || d.at <= soon
 		near = near || d.why.Reason != container.LeaseExpired || d.at.Sub(now) < leaseNear
 	}
 	switch {
-	case !c.holding(soon):
+	case !c.leaseValid(soon):
 		return envelope.Expiring
 	case due || c.fitBy != 0 && c.fitBy <= soon && !c.allocated.Fits(c.terms.FitTo):
 		return envelope.Due
-	case c.fitBy != 0 || near || !c.holding(now.Add(min(c.lease.Hold*3/5, emptyingTakes))):
+	case c.fitBy != 0 || near || !c.leaseValid(now.Add(min(c.lease.Hold*3/5, emptyingTakes))):
 		return envelope.Doubtful
 	}
 	return envelope.Renewed

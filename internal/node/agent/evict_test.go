@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -43,11 +44,46 @@ func TestOneSuddenShortageCostsOneKill(t *testing.T) {
 	s := newStory(t, size(16, 64), size(6, 38))
 	s.fill(5, container.Spec{Request: size(1, 4)})
 	s.host.Use.Memory = 44 * grant.GiB
+	if s.run(5 * time.Second); len(s.ends) != 1 {
+		t.Errorf("%d were killed, where one made room", len(s.ends))
+	}
+}
+
+func TestAFasterShortageCostsOneKillToo(t *testing.T) {
+	s := newStory(t, size(16, 64), size(6, 32))
+	s.fill(5, container.Spec{Request: size(1, 4)})
+	s.host.Use.Memory = 44 * grant.GiB
 	var broken error
 	if s.run(5 * time.Second); len(s.ends) != 1 {
 		broken = fmt.Errorf("%d were killed, where one made room", len(s.ends))
 	}
 	knownbug.Shows(t, "sudden-growth-kills-too-many", "^[2-5] were killed", broken)
+}
+
+func TestAGrowthThatStopsShortOfTheRequestsKillsNoTaskThatHoldsLess(t *testing.T) {
+	s := newStory(t, size(16, 64), size(6, 38))
+	s.fill(5, container.Spec{Request: size(1, 4)})
+	for i := range s.host.Containers() {
+		k := &s.host.Containers()[i]
+		k.Memory, k.Huge = 3*grant.GiB, 3*grant.GiB
+	}
+	s.growTo(44*grant.GiB - 512*grant.MiB)
+	s.run(5 * time.Second)
+	s.wantEnds(nil)
+}
+
+func TestARiseThatLeavesRoomKillsNoTaskInSmallPages(t *testing.T) {
+	s := newStoryRequesting(t, size(30, 90), size(14, 40), 30*grant.Core)
+	s.fill(1, container.Spec{Request: size(1, 1)})
+	s.host.Find("c0").Huge = 300 * grant.MiB
+	s.run(5 * time.Second)
+	s.wantEnds(nil)
+	s.growTo(68 * grant.GiB)
+	var broken error
+	if s.run(5 * time.Second); len(s.ends) > 0 {
+		broken = errors.New(s.ends[0].End.Detail)
+	}
+	knownbug.Shows(t, "rise-kills-small-pages", "more than could be freed in time", broken)
 }
 
 func TestAVictimThatNeverLetsGoIsReplacedInTime(t *testing.T) {
@@ -233,4 +269,14 @@ func TestNoRoomIsOfferedThatWouldBeKilledForWhenEveryCoreIsRequested(t *testing.
 	if len(s.host.Kills) > 2 {
 		t.Errorf("on a swinging node it killed %v", s.host.Kills)
 	}
+}
+
+func TestAServiceThatGrowsByJumpsCostsNoKillWhileItLeavesTheReserve(t *testing.T) {
+	s := newStory(t, size(16, 8), size(1, 1))
+	s.fill(2, container.Spec{Request: size(1, 3)})
+	for range 6 { // They had 768 MiB to spare.
+		s.host.Use.Memory += 100 * grant.MiB
+		s.run(600 * time.Millisecond)
+	}
+	s.wantEnds(nil)
 }

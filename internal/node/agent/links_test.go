@@ -14,7 +14,7 @@ import (
 func TestStartsPastTheBoundOfOneStepAreNotRefusedForRoom(t *testing.T) {
 	s := newStory(t, size(16, 64), size(8, 20))
 	tiny := container.Spec{Request: size(0.001, 0.001)}
-	for i := range s.core.decision.MostStarts {
+	for i := range s.core.decision.Advice.MostStarts {
 		s.start(container.ID(fmt.Sprint("c", i)), tiny)
 	}
 	if got := s.start("one more", tiny); got != container.Overloaded {

@@ -6,6 +6,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
@@ -32,6 +33,10 @@ type peer struct {
 	// patience is the wait for each step of a new link. It starts short, so that a broker which freezes in
 	// mid-handshake costs less than the lease, and grows, so that a slow network is no reason to redial for ever.
 	patience time.Duration
+	// A silent link gets no beats, so that a broker which can only hear gives it up. No start is admitted after
+	// silentAt until a later report has been answered, since it may have been held up for any time.
+	silent   bool
+	silentAt mono.Time
 
 	news     bool // Something must be reported without waiting for the beat.
 	pending  bool // As in the last Order.
@@ -63,7 +68,7 @@ func (c *Core) Connected(now mono.Time) {
 // Disconnected tells the Core that its connection is gone. The lease and the containers go on.
 func (c *Core) Disconnected(mono.Time) {
 	p := &c.peer
-	p.phase, p.answers, p.ends = down, nil, nil
+	p.phase, p.answers, p.ends, p.silent = down, nil, nil, false
 	clear(p.reported)
 }
 
@@ -94,7 +99,10 @@ func (c *Core) heard(now mono.Time) {
 	if p.phase == reconciling {
 		p.phase, p.patience = working, min(max(link.Silence, 2*now.Sub(p.since)), link.Handshake)
 	}
-	p.heardAt = now
+	if p.heardAt = now; p.silent {
+		p.silent = false
+		c.cfg.Silent(false)
+	}
 }
 
 // checkLink gives up a link that has gone silent, or whose Hello gave another size for the machine. A broker grants no
@@ -102,8 +110,11 @@ func (c *Core) heard(now mono.Time) {
 func (c *Core) checkLink(now mono.Time) {
 	p := &c.peer
 	switch silent := now.Sub(p.heardAt); {
-	case p.phase == working && (silent >= link.Silence || resized(p.capacity, c.sample.Capacity)):
+	case p.phase == working && (silent >= link.Silence && c.cfg.Silent == nil || resized(p.capacity, c.sample.Capacity)):
 		c.hangup(now)
+	case p.phase == working && silent >= link.Silence && !p.silent:
+		p.silent, p.silentAt = true, now
+		c.cfg.Silent(true)
 	case p.phase != working && p.phase != down && silent >= p.patience:
 		p.patience = min(p.patience*3/2, link.Handshake)
 		c.hangup(now)
@@ -128,7 +139,7 @@ func (c *Core) queueEnds(containers []host.Container) {
 		if k.Phase != host.Gone {
 			continue
 		}
-		delete(c.doomed, k.ID)
+		delete(c.pending, k.ID)
 		delete(c.due, k.ID)
 		delete(c.silences, k.ID)
 		if _, sent := p.reported[k.ID]; !sent && p.phase >= reconciling {
@@ -142,9 +153,14 @@ func (c *Core) queueEnds(containers []host.Container) {
 func (c *Core) flush(now mono.Time) {
 	p := &c.peer
 	quiet := now.Sub(p.beatAt)
-	if c.leaving && !c.Left() && quiet >= host.Step {
+	switch {
+	case p.silent:
+		if p.report.Falls != c.falls {
+			c.send(now, false, false, nil)
+		}
+	case c.leaving && !c.Left() && quiet >= host.Step:
 		c.Beat(now)
-	} else if p.phase >= reconciling && (p.news || quiet+host.Step > link.ReportEvery) {
+	case p.phase >= reconciling && (p.news || quiet+host.Step > link.ReportEvery):
 		// News that comes late in the period carries the beat, which saves a message.
 		c.send(now, quiet > link.ReportEvery*2/3, false, nil)
 	}
@@ -167,6 +183,7 @@ func (c *Core) send(now mono.Time, beat, whole bool, held []link.Held) {
 	if whole && c.leaseStart != 0 {
 		p.report.Lease = c.lease.Left(now.Sub(c.leaseStart))
 	}
+	c.services.fill(&p.report, envelope.Trusts(c.inputs.Sharing, c.decision.Advice.SurgedAt, now))
 	p.news, p.answers, p.ends = false, nil, nil
 	if beat {
 		p.beatAt = now

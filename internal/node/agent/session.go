@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -22,23 +23,29 @@ var (
 
 // session is one connection. Its context's cause is why it ended.
 type session struct {
-	conn    *wire.Conn
-	end     context.CancelCauseFunc
-	logs    logQueries
-	moved   chan dialled
-	broker  string
-	askedAt mono.Time // When a warning made the agent ask for an Order, until a good one comes. The lock guards it.
+	conn   *wire.Conn
+	ctx    context.Context //nolint:containedctx // The Core's calls take none.
+	end    context.CancelCauseFunc
+	logs   logQueries
+	broker string
+	dialer *Dialer
+	spare  atomic.Pointer[spare] // Nil until it is welcomed.
+
+	// The agent's lock guards these.
+	askedAt     mono.Time     // When a warning made the agent ask for an Order, until a good one comes.
+	behind      time.Duration // As in the last Order.
+	stopSeeking func()        // Nil unless the link is silent.
+	next        dialled       // The connection for which it was ended, if any.
 
 	// Only the reading goroutine uses these.
 	moving bool
 	trial  *time.Timer // Ends a link on a spare connection, unless it is welcomed first. Nil on any other.
-	spare  *spare      // Nil until it is welcomed.
 }
 
 // serve runs one link to its end. It returns the connection to go on with, if it has one.
 func (a *Agent) serve(life context.Context, d dialled, dialer *Dialer) (dialled, error) {
 	ctx, end := context.WithCancelCause(life)
-	s := &session{conn: wire.NewConn(d.conn), end: end, moved: make(chan dialled, 1), broker: d.broker}
+	s := &session{conn: wire.NewConn(d.conn), ctx: ctx, end: end, broker: d.broker, dialer: dialer}
 	context.AfterFunc(ctx, s.conn.Close)
 	defer s.dropSpare()
 	if d.spare {
@@ -51,7 +58,7 @@ func (a *Agent) serve(life context.Context, d dialled, dialer *Dialer) (dialled,
 	for ctx.Err() == nil {
 		m, err := s.conn.Receive()
 		if err == nil {
-			err = a.receive(ctx, s, m, dialer)
+			err = a.receive(ctx, s, m)
 		}
 		if err != nil {
 			end(err)
@@ -62,10 +69,11 @@ func (a *Agent) serve(life context.Context, d dialled, dialer *Dialer) (dialled,
 		a.core.Disconnected(now)
 		(*outlet)(a).Hangup()
 	})
-	select {
-	case d := <-s.moved:
-		return d, errMoved
-	default:
+	a.opts.Lock.Lock()
+	next := s.next
+	a.opts.Lock.Unlock()
+	if next.conn != nil {
+		return next, errMoved
 	}
 	if life.Err() != nil {
 		return dialled{}, context.Cause(ctx)
@@ -73,11 +81,7 @@ func (a *Agent) serve(life context.Context, d dialled, dialer *Dialer) (dialled,
 	return s.takeSpare(), context.Cause(ctx)
 }
 
-func (s *session) takeSpare() dialled {
-	d := s.spare.take()
-	s.spare = nil
-	return d
-}
+func (s *session) takeSpare() dialled { return s.spare.Swap(nil).take() }
 
 func (s *session) dropSpare() {
 	if d := s.takeSpare(); d.conn != nil {
@@ -85,12 +89,16 @@ func (s *session) dropSpare() {
 	}
 }
 
-func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer *Dialer) error {
+func (a *Agent) receive(ctx context.Context, s *session, m wire.Message) error {
+	dialer, spare := s.dialer, s.spare.Load()
 	switch {
 	case m.Order != nil:
-		if m.Order.Brokers != nil && s.spare != nil {
+		if m.Order.Brokers != nil && spare != nil {
 			dialer.Learn(m.Order.Brokers)
-			s.spare.brokers.Store(new(dialer.Others(s.broker)))
+			spare.brokers.Store(new(dialer.Others(s.broker)))
+		}
+		if m.Order.Briefed && a.opts.Briefed != nil {
+			a.opts.Briefed(m.Order.Briefs)
 		}
 		a.with(func(now mono.Time) { a.order(now, s, m.Order) })
 	case m.Welcome != nil && m.Welcome.Rejected != "":
@@ -100,9 +108,9 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 		if s.trial != nil {
 			s.trial.Stop()
 		}
-		if s.spare == nil {
+		if spare == nil {
 			in := standIn{a.opts.Dial, link.Spare{Of: m.Welcome.Broker}, func(w link.Warning) { a.warned(s, w) }, a.opts.Revoked}
-			s.spare = in.keep(dialer.Others(s.broker), a.opts.SpareAfter)
+			s.spare.Store(in.keep(dialer.Others(s.broker), a.opts.SpareAfter))
 		}
 		a.with(func(now mono.Time) {
 			if a.current == s && a.opts.Tap != nil {
@@ -117,8 +125,8 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 		a.opts.Log.Info("linked", "pool", m.Welcome.Pool, "epoch", m.Welcome.Epoch)
 	case m.Zones != nil:
 		dialer.LearnZones(a.opts.Labels[grant.ZoneLabel], *m.Zones)
-		if s.spare != nil {
-			s.spare.brokers.Store(new(dialer.Others(s.broker)))
+		if spare != nil {
+			spare.brokers.Store(new(dialer.Others(s.broker)))
 		}
 	case m.Move != nil && !s.moving:
 		s.moving = true
@@ -146,6 +154,7 @@ func (a *Agent) order(now mono.Time, s *session, o *link.Order) {
 	if a.current == s && a.opts.Tap != nil {
 		a.opts.Tap.Order(now, o)
 	}
+	s.behind = o.Behind
 	if a.self.see(o.Stamp); !o.Adrift {
 		s.askedAt = 0
 	}
@@ -162,6 +171,9 @@ const answerWithin = 150 * time.Millisecond
 // warned is as in [link.Warning].
 func (a *Agent) warned(s *session, w link.Warning) {
 	a.with(func(now mono.Time) {
+		if w.Invites && s.stopSeeking != nil {
+			s.end(errHungUp)
+		}
 		if w.First && a.current == s {
 			s.askedAt = now
 			a.core.Beat(now)
@@ -189,8 +201,7 @@ func (a *Agent) move(ctx context.Context, s *session, broker string) {
 			a.opts.Log.Warn("dial failed", "broker", broker, "cause", d.err)
 			return
 		}
-		s.moved <- d
-		s.end(errMoved)
+		a.handOver(ctx, s, d)
 	}
 }
 
@@ -216,6 +227,16 @@ func (o *outlet) Report(r *link.Report) {
 		}
 	}
 	o.current.conn.Send(wire.Message{Report: r})
+}
+
+// Silent is as in [Config].
+func (o *outlet) Silent(silent bool) {
+	if s := o.current; silent {
+		(*Agent)(o).seekLocked(s)
+	} else {
+		s.stopSeeking()
+		s.stopSeeking = nil
+	}
 }
 
 func (o *outlet) Hangup() {

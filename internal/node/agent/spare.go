@@ -26,8 +26,9 @@ const (
 // says so. The agent dials if it has none.
 type spare struct {
 	stop    context.CancelFunc
-	brokers atomic.Pointer[[]string] // Those to try from now on.
-	kept    chan dialled             // Gets one value, once it is stopped.
+	brokers atomic.Pointer[[]string]  // Those to try from now on.
+	held    atomic.Pointer[wire.Conn] // Nil while it has no connection.
+	kept    chan dialled              // Gets one value, once it is stopped.
 }
 
 // standIn is how a spare is dialled, and for which link.
@@ -51,7 +52,7 @@ func (in standIn) keep(brokers []string, wait time.Duration) *spare {
 			case <-time.After(wait + rand.N(2*wait)):
 				if brokers := *s.brokers.Load(); len(brokers) > 0 {
 					d = dialled{broker: brokers[turn%len(brokers)], spare: true}
-					d.conn = in.hold(ctx, d.broker)
+					d.conn = in.hold(ctx, d.broker, &s.held)
 					turn, wait = turn+1, min(2*wait, lastSpareWait)
 				}
 			}
@@ -62,7 +63,7 @@ func (in standIn) keep(brokers []string, wait time.Duration) *spare {
 }
 
 // hold returns a connection that is still open when ctx ends, or nil as soon as it fails.
-func (in standIn) hold(ctx context.Context, broker string) net.Conn {
+func (in standIn) hold(ctx context.Context, broker string, held *atomic.Pointer[wire.Conn]) net.Conn {
 	limited, cancel := context.WithTimeout(ctx, link.Handshake)
 	conn, err := in.dial(limited, broker)
 	if cancel(); err != nil {
@@ -71,6 +72,8 @@ func (in standIn) hold(ctx context.Context, broker string) net.Conn {
 	framed := wire.NewConn(conn)
 	in.asks.RevokedVersion = in.revoked.SecondVersion()
 	framed.Send(wire.Message{Spare: &in.asks})
+	held.Store(framed)
+	defer held.Store(nil)
 	interrupted := make(chan struct{})
 	defer context.AfterFunc(ctx, func() {
 		_ = conn.SetReadDeadline(time.Unix(1, 0))
@@ -101,6 +104,18 @@ func (in standIn) receive(framed *wire.Conn) bool {
 		return false
 	}
 	return true
+}
+
+// knock asks the spare's broker for an invitation, and reports whether there is one to ask.
+func (s *spare) knock() bool {
+	if s == nil {
+		return false
+	}
+	conn := s.held.Load()
+	if conn != nil {
+		conn.Send(wire.Message{Spare: &link.Spare{Knock: true}})
+	}
+	return conn != nil
 }
 
 // take ends the keeping, and returns the connection if there is one. A nil spare has none.

@@ -23,6 +23,8 @@ type Status struct {
 	Allocated grant.Resources
 	HoldLeft  time.Duration // Zero once the grant takes no new work.
 	Trouble   string        // Why the machine can't be read or limited, if so.
+	ClosedBy  string        `json:",omitempty"` // Why a service closes the node, if one does.
+	SlowAlone string        `json:",omitempty"` // A service that is as slow without batch, and so does not hold it back.
 }
 
 // Status returns the state as of the last step.
@@ -30,11 +32,11 @@ func (c *Core) Status(now mono.Time) Status {
 	age := now.Sub(c.leaseStart)
 	s := Status{
 		Node: c.cfg.Node, Capacity: c.sample.Capacity, Usage: c.usage(), Offer: c.offer, Outlook: c.outlook(),
-		Linked: c.peer.phase == working, Version: c.terms.Version, Target: c.honoured(now),
+		Linked: c.peer.phase == working && !c.peer.silent, Version: c.terms.Version, Target: c.honoured(now),
 		Amount: c.lease.Fade(c.amount, age), Allocated: c.allocated, HoldLeft: max(0, c.lease.Hold-age),
-		Trouble: cmp.Or(c.sample.Closed, c.sample.CantStart),
+		Trouble: cmp.Or(c.sample.Closed, c.sample.CantStart), ClosedBy: c.services.closedBy, SlowAlone: c.decision.SlowAlone,
 	}
-	if err := cmp.Or(c.blind, c.unheld); err != nil {
+	if err := cmp.Or(c.sampleErr, c.enforceErr); err != nil {
 		s.Trouble = err.Error()
 	}
 	return s
@@ -43,6 +45,7 @@ func (c *Core) Status(now mono.Time) Status {
 func (c *Core) usage() link.Usage {
 	u := c.decision.Usage
 	u.Bound, _ = c.shut()
+	u.Ushers = link.Ushering(c.sample.Ushers.Moves)
 	noteProbes(&u, c.sample.Services)
 	containers := c.host.Containers()
 	for i := range containers {

@@ -34,7 +34,7 @@ func TestAWarnedAgentLeavesUnlessItsBrokerAnswersAndHasTheLedger(t *testing.T) {
 				a.warned(s, link.Warning{Last: true}) // As a busy agent reads them.
 			}
 			if time.Sleep(answerWithin / 2); c.answer != nil {
-				_ = a.receive(ctx, s, wire.Message{Order: c.answer}, nil)
+				_ = a.receive(ctx, s, wire.Message{Order: c.answer})
 			}
 			time.Sleep(time.Second)
 			if left := errors.Is(context.Cause(ctx), errLost); left != c.leaves {

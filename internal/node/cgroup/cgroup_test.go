@@ -98,7 +98,7 @@ func TestCleanCacheIsLeftOutAndDirtyCacheIsNot(t *testing.T) {
 	stalled, _ := m.Stalled()
 	want := Usage{
 		Used: 11 * grant.GiB, Anonymous: 9 * grant.GiB, ActiveCache: 18 * grant.GiB, Charged: 40 * grant.GiB,
-		Huge: 6 * grant.GiB, Shared: grant.GiB, Clean: 28 * grant.GiB, Dirty: 2 * grant.GiB, Mapped: 3 * grant.GiB,
+		Huge: 6 * grant.GiB, Shared: grant.GiB, Clean: 28 * grant.GiB, Dirty: 2 * grant.GiB, Mapped: 3 * grant.GiB, AllMapped: 4 * grant.GiB,
 	}
 	if usage != want || cpu != 2500*time.Millisecond || stalled != 1500*time.Microsecond {
 		t.Errorf("got %+v, %v, %v", usage, cpu, stalled)

@@ -286,11 +286,17 @@ func writeInTurn(path, value string) error {
 
 // Drain moves g's processes to the other group's share of the CPU. It waits no longer than the given time.
 func (g Group) Drain(to Group, within time.Duration) {
+	g.DrainOnly(to, within, func(int) bool { return true })
+}
+
+// DrainOnly is Drain for some of the processes.
+func (g Group) DrainOnly(to Group, within time.Duration, moves func(pid int) bool) {
 	offload.Within(within, func() {
 		moving.Lock()
 		defer moving.Unlock()
 		for range movePasses {
 			pids, _ := g.Processes() // A group that is gone has none.
+			pids = slices.DeleteFunc(pids, func(pid int) bool { return !moves(pid) })
 			for _, pid := range pids {
 				_ = to.Only(CPU).Add(pid) // One that has exited needs no move.
 			}

@@ -92,5 +92,7 @@ func (m *Machine) Memory() (Usage, error) {
 		Anonymous:   grant.Bytes(info[infoAnon]+info[infoShmem]) * grant.KiB,
 		Dirty:       grant.Bytes(info[infoDirty]+info[infoWriteback]) * grant.KiB,
 		ActiveCache: grant.Bytes(info[infoActiveFile]) * grant.KiB,
+		Clean:       grant.Bytes(max(0, info[infoActiveFile]+info[infoInactiveFile]-heap-info[infoDirty]-info[infoWriteback])) * grant.KiB,
+		AllMapped:   grant.Bytes(info[infoMapped]) * grant.KiB,
 	}, err
 }

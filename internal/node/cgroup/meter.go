@@ -20,6 +20,8 @@ type Usage struct {
 	Anonymous   grant.Bytes // The part of Used that belongs to processes, or lies in tmpfs.
 	ActiveCache grant.Bytes // Recently used file cache. The kubelet counts it as used.
 	Dirty       grant.Bytes // File cache that has yet to be written, which is part of Used.
+	Clean       grant.Bytes // File cache that needs no writing.
+	AllMapped   grant.Bytes // File cache and shared memory that processes have mapped.
 	Total       grant.Bytes // The machine's size, which a balloon or hot-plug changes. Zero for a group.
 
 	// Only a group's reading has these.
@@ -29,11 +31,32 @@ type Usage struct {
 	Moving    grant.Bytes // How far that moved during the reading.
 	Huge      grant.Bytes // The part of Anonymous that is in huge pages.
 	Shared    grant.Bytes // The part of Anonymous that lies in tmpfs or shared memory.
-	Clean     grant.Bytes // File cache that needs no writing.
 	Mapped    grant.Bytes // File cache that processes have mapped. It errs low beside a tmpfs that is not mapped.
 	Refaulted grant.Bytes // A counter of the file cache that was reclaimed, and then read again.
 	Swapped   grant.Bytes // On v2 it needs [Meter.WatchProtection], as do Min and Low.
 	Min, Low  grant.Bytes // memory.min and memory.low.
+
+	Unreclaimable grant.Bytes // Only on v2: the kernel's page tables, stacks and objects, but for those that it could drop.
+}
+
+// Without returns a group's reading, less the amounts that a group beneath it holds. Its settings and its counter stay.
+func (u Usage) Without(inner *Usage) Usage {
+	less := func(whole *grant.Bytes, part grant.Bytes) { *whole = max(0, *whole-part) }
+	less(&u.Used, inner.Used)
+	less(&u.Anonymous, inner.Anonymous)
+	less(&u.ActiveCache, inner.ActiveCache)
+	less(&u.Dirty, inner.Dirty)
+	less(&u.Charged, inner.Charged)
+	less(&u.Sockets, inner.Sockets)
+	less(&u.Kernel, inner.Kernel)
+	less(&u.Unreclaimable, inner.Unreclaimable)
+	less(&u.Huge, inner.Huge)
+	less(&u.Shared, inner.Shared)
+	less(&u.Clean, inner.Clean)
+	less(&u.Mapped, inner.Mapped)
+	less(&u.AllMapped, inner.AllMapped)
+	less(&u.Swapped, inner.Swapped)
+	return u
 }
 
 // Meter reads one group and those beneath it. Once the group is removed every read fails, even if another is made
@@ -65,6 +88,9 @@ const (
 	statSharedHuge
 	statSlab
 	statSockets
+	statObjects
+	statPageTables
+	statStacks
 	statRows
 )
 
@@ -76,6 +102,7 @@ var (
 	statV2 = []string{
 		"anon", "shmem", "active_file", "inactive_file", "file_dirty", "file_writeback", "file_mapped",
 		"file", "anon_thp", "workingset_refault_file", "swap", "unevictable", "shmem_thp", "slab_reclaimable", "sock",
+		"slab_unreclaimable", "pagetables", "kernel_stack",
 	}
 	cpuV2 = []string{"usage_usec"}
 )
@@ -204,6 +231,8 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 		Dirty:  grant.Bytes(min(used-anonymous, stat[statDirty]+stat[statWriteback])),
 		Mapped: grant.Bytes(max(0, stat[statMapped]-stat[statShmem])), Refaulted: grant.Bytes(stat[statRefaulted] * int64(os.Getpagesize())),
 		Sockets: grant.Bytes(beside + stat[statSockets]), Swapped: grant.Bytes(stat[statSwapped]), Min: grant.Bytes(least), Low: grant.Bytes(low),
+		AllMapped:     grant.Bytes(stat[statMapped]),
+		Unreclaimable: grant.Bytes(stat[statObjects] + stat[statPageTables] + stat[statStacks]),
 	}
 	return m.last, nil
 }

@@ -5,6 +5,7 @@ package cgroup
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 )
 
@@ -23,4 +24,9 @@ func (g Group) CheckWhole() error {
 		return nil
 	}
 	return fmt.Errorf("a cgroup is in only some v1 hierarchies: there is %s, but no %s", has[0], strings.Join(lacks, ", "))
+}
+
+// Complete reports whether g is in every hierarchy that [Group.Make] would put it in, the optional ones too.
+func (g Group) Complete() bool {
+	return !slices.ContainsFunc(g.folders(), func(dir string) bool { _, err := os.Stat(dir); return err != nil })
 }

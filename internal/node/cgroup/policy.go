@@ -8,23 +8,11 @@ import (
 	"strings"
 )
 
-// BoundByPolicy returns the memory nodes that numactl --membind or systemd's NUMAPolicy=bind holds g's processes to, or
-// those of the groups directly beneath it. A policy is inherited, so it asks the first and the last process of each.
-func (g Group) BoundByPolicy() (nodes Set) {
-	groups := []Group{g}
-	for _, name := range g.Children() {
-		groups = append(groups, g.Child(name))
-	}
-	for _, g := range groups {
-		if pids, _ := readIDs(g.path(Memory, "cgroup.procs", "cgroup.procs")); len(pids) > 0 { // A group that is gone has none.
-			nodes = nodes.With(boundNodes(pids[0])).With(boundNodes(pids[len(pids)-1]))
-		}
-	}
-	return nodes
-}
-
-// boundNodes reads only the start of numa_maps, such as "400000 bind=static:0-1 file=...". The kernel walks the pages of each mapping that it lists.
-func boundNodes(pid int) Set {
+// BoundNodes returns the memory nodes that numactl --membind or systemd's NUMAPolicy=bind holds a process to.
+//
+// It reads only the start of numa_maps, such as "400000 bind=static:0-1 file=...". Even so the kernel walks the pages of the
+// mappings that it lists, under a lock that the process's mmap calls wait for. A JVM's first mapping is its heap.
+func BoundNodes(pid int) Set {
 	maps, err := os.Open(fmt.Sprintf("/proc/%d/numa_maps", pid))
 	if err != nil {
 		return nil // It has exited.

@@ -15,16 +15,39 @@ import (
 
 // DropNames drops the names and inodes that the kernel keeps for g, until they take at most so much or stop says so. Some of its
 // file cache goes with them. It sets no hard limit, so nothing can be killed for it. It reports whether trying again is of no use.
+//
+// The kernel frees a dropped name only after a grace period of RCU. So if none seems to have gone, this waits for stop.
 func (g Group) DropNames(most grant.Bytes, stop func() bool) (stuck bool) {
+	const progress, lookEvery = 4 * grant.MiB, 10 * time.Millisecond
+	before, err := g.names()
+	if err != nil || before <= most {
+		return true
+	}
+	for g.reclaimNames(most, stop); ; time.Sleep(lookEvery) {
+		left, err := g.names()
+		stuck = err != nil || left > most+progress && max(left-before, before-left) < progress
+		if !stuck || err != nil || stop() {
+			return stuck
+		}
+	}
+}
+
+// reclaimNames is DropNames, but returns as soon as the kernel can reclaim no more.
+func (g Group) reclaimNames(most grant.Bytes, stop func() bool) {
+	done := func() bool {
+		left, err := g.names()
+		return err != nil || left <= most || stop()
+	}
 	if g.V2 && !g.canReclaim() {
-		return g.dropNames(most, stop, g.reclaimByHigh)
+		g.reclaimUntil(done, g.reclaimByHigh)
+		return
 	}
 	var reclaim file
 	if reclaim.openFor(unix.O_WRONLY, g.path(Memory, "memory.force_empty", "memory.reclaim")) != nil {
-		return true
+		return
 	}
 	defer reclaim.close()
-	return g.dropNames(most, stop, func() error { _, err := unix.Write(reclaim.fd, []byte(itoa(int64(reclaimAtOnce)))); return err })
+	g.reclaimUntil(done, func() error { _, err := unix.Write(reclaim.fd, []byte(itoa(int64(reclaimAtOnce)))); return err })
 }
 
 const reclaimAtOnce = 16 * grant.MiB
@@ -57,24 +80,20 @@ func (g Group) UndoCutDrop() {
 	}
 }
 
-func (g Group) dropNames(most grant.Bytes, stop func() bool, reclaim func() error) (stuck bool) {
-	const progress = 4 * grant.MiB
-	before, err := g.names()
-	if err != nil || before <= most {
-		return true
-	}
-	done := func() bool {
-		left, err := g.names()
-		return err != nil || left <= most || stop()
-	}
+func (g Group) reclaimUntil(done func() bool, reclaim func() error) {
+	const tries = 3 // Any signal, such as a child's end, cuts a write to memory.high short, and the kernel does not say so.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	for again := true; again && !done(); {
-		err := interruptWhen(done, reclaim)
-		again = errors.Is(err, unix.EINTR) || g.V2 && err == nil // v1 ignores the amount, and returns once nothing more can go.
+	for fruitless := 0; fruitless < tries && !done(); {
+		switch err := interruptWhen(done, reclaim); {
+		case errors.Is(err, errLittleReclaimed):
+			fruitless++
+		case errors.Is(err, unix.EINTR) || g.V2 && err == nil: // v1 ignores the amount, and returns once nothing more can go.
+			fruitless = 0
+		default:
+			return
+		}
 	}
-	left, err := g.names()
-	return err != nil || left > most+progress && max(left-before, before-left) < progress
 }
 
 // names returns what the kernel could drop besides file cache. On v1 it is all of the kernel's memory.
@@ -111,7 +130,7 @@ func (g Group) dropNamesInPieces() {
 		before, _ := g.names() // If it can't be read, nothing is dropped either.
 		began := time.Now()
 		over := func() bool { return time.Since(began) >= piece }
-		if g.DropNames(0, over); !over() {
+		if g.reclaimNames(0, over); !over() {
 			return
 		}
 		piece *= 2

@@ -9,6 +9,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Bystanders is the name of a group, at any depth beneath a Nested one, whose processes are not that one's own. They are not listed
+// with it, and so are neither signalled nor moved. [Group.Kill] and [Group.Populated] still take them in.
+const Bystanders = "sublet-bystanders"
+
 // listIDs reads a list of processes or threads: g's own and, if g is Nested, those of the groups beneath it.
 func (g Group) listIDs(v1, v2 string) ([]int, error) {
 	ids, err := readIDs(g.path(CPU, v1, v2))
@@ -16,6 +20,9 @@ func (g Group) listIDs(v1, v2 string) ([]int, error) {
 		return ids, err
 	}
 	for _, name := range g.Children() {
+		if name == Bystanders {
+			continue
+		}
 		child := g.Child(name)
 		child.Nested = true
 		more, _ := child.listIDs(v1, v2) // A group that has just gone has none.

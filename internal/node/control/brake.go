@@ -14,15 +14,15 @@ import (
 )
 
 // A quota stops no system call, and one call can dirty gigabytes. To interrupt it would cut short the copy of a program that ignores
-// the count. On cgroup v2 the kernel slows it by batch's memory.high. On v1 only the container's own limit can: at that, each new page
-// waits for an old one to be written.
+// the count. On cgroup v2 the kernel slows it by batch's memory.high. On v1 it does so on the node's scratch disk. On a disk that services may
+// use too, as that of a shared folder, only the container's own limit can: at that, each new page waits for an old one to be written.
 
 const (
 	// escape is how many more dirty pages show that a writer's quota does not hold it.
 	escape = 32 * grant.MiB
 	// brakedCache is the file cache that a brake leaves, and so how much the container can grow between two looks.
 	brakedCache = 128 * grant.MiB
-	// Once it has met the charge, the limit falls by brakeStep at each look.
+	// Once it has met the charge, the limit falls by brakeStep at each look. It rests for brakeEvery only when it can fall no further.
 	brakeStep, brakeEvery = 8 * grant.MiB, 5 * time.Millisecond
 	// brakeFile, in the container's folder, has a brakeRecord for as long as its limit may be lowered.
 	brakeFile = "brake"
@@ -75,7 +75,7 @@ func (c *Container) runBrake() {
 			return
 		}
 	}
-	for limit := r.Limit; c.Folder.Has(brakeFile); time.Sleep(brakeEvery) { // Whoever takes over removes it.
+	for limit := r.Limit; c.Folder.Has(brakeFile); { // Whoever takes over removes it.
 		usage, wanted := c.readForBrake()
 		if !wanted {
 			break
@@ -83,8 +83,12 @@ func (c *Container) runBrake() {
 		// It stops the growth first, since the writer would outrun the kernel's attempt to make room.
 		next := min(limit-brakeStep, usage.Charged+escape)
 		next = cgroup.WholePages(min(r.Limit, max(next, usage.Used-usage.Dirty+brakedCache)))
+		last := limit
 		if next != limit && c.Group.SetMemoryWithin(next, 2*brakeEvery) == nil {
 			limit = next
+		}
+		if limit > last-brakeStep { // Until then, the writer trades its clean cache for dirty pages.
+			time.Sleep(brakeEvery)
 		}
 	}
 	for c.Group.SetMemory(r.Limit) != nil && c.State().Phase < host.Dying {

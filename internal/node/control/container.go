@@ -63,8 +63,9 @@ type Container struct {
 	emptied   bool         // Its processes have all gone.
 	init      int          // The first process of its PID namespace, if its driver has one.
 	usage     cgroup.Usage // The last reading.
-	inodesAt  mono.Time    // When its files in /dev/shm were last counted.
-	inodesOf  grant.Bytes  // The kernel's memory then.
+	unmapping unmapping
+	inodesAt  mono.Time   // When its files in /dev/shm were last counted.
+	inodesOf  grant.Bytes // The kernel's memory then.
 	names     names
 	surveys   surveys
 	squeeze   squeezeCount

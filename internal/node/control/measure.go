@@ -121,6 +121,7 @@ func (c *Container) readMemoryLocked(slack grant.Bytes) {
 		return
 	}
 	if usage, err := c.meter.MemoryWithin(slack); err == nil {
+		usage = c.unmapping.mend(usage)
 		smallPages := usage.Used - usage.Huge - usage.Dirty
 		if c.state.Phase == host.Dying && c.usage.Used > 0 { // A huge page is uncounted as it is unmapped, well before it is free.
 			smallPages = min(smallPages, small(&c.state))

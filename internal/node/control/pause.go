@@ -81,7 +81,7 @@ func (t *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 		if c.state.Phase < host.Dying && c.meter != nil && c.begun {
 			headroom = min(headroom, c.judgeLocked())
 			braked := c.keepBrakingLocked(unsure)
-			c.pause.want = c.overLimitLocked(now) || c.state.Paused || pauseAll || c.standing.swollen || braked
+			c.pause.want = c.overLimitLocked(now) || c.state.Paused || pauseAll || c.standing.swollen || braked || c.awaitsSurveyLocked(now)
 			headroom = min(headroom, c.loosenLocked(t.loose))
 			c.keepHeldLocked(c.pause.want || c.standing.out, unsure)
 			c.timeBurstLocked()

@@ -68,7 +68,7 @@ func (t *Table) Containers() []host.Container {
 		c.excuseIfExited(now)
 		k := c.State()
 		c.denial.report(now, &k)
-		k.Unwanted = c.standing.unwanted
+		k.Unwanted, k.Ran = c.standing.unwanted, max(0, now.Sub(k.Started)-k.Squeezed)
 		t.list = append(t.list, k)
 	}
 	return t.list

@@ -227,16 +227,7 @@ func (c *Container) execute(dying cgroup.Group) {
 		c.hold(true)
 	}
 	go c.stopSweep()
-	offload.Within(cgroup.MoveWithin, func() {
-		if c.overdue.Load() {
-			proc.SignalGroup(c.Group, unix.SIGKILL, 0) // A starved first process would be slow to pass its SIGKILL on.
-		} else { // Or they would run on at the victims' weight, and the first process would wait its turn among them.
-			init, _ := c.Init()
-			proc.SignalGroup(c.Group, unix.SIGSTOP, init)
-		}
-		c.keepPolicy()
-		c.Group.Drain(c.diesIn(dying), cgroup.MoveWithin)
-	})
+	offload.Within(cgroup.MoveWithin, func() { c.haltAndMove(c.diesIn(dying)) })
 	c.processes.Stop()
 	c.mu.Lock()
 	c.teardown.killedAt = mono.Now()
@@ -244,6 +235,19 @@ func (c *Container) execute(dying cgroup.Group) {
 	c.hold(false)      // For whatever was not moved.
 	_ = c.Group.Thaw() // Another program may have frozen it. If this fails, it is forced.
 	time.AfterFunc(toBegin, func() { c.forceIfAsleep(dying) })
+}
+
+// haltAndMove moves only the processes that can run no more. Any other would run on at the victims' weight, and the first process,
+// which passes the kill on, would wait its turn among them.
+func (c *Container) haltAndMove(to cgroup.Group) {
+	sig := unix.SIGSTOP
+	init, _ := c.Init()
+	if c.overdue.Load() { // A starved first process would be slow to pass its SIGKILL on.
+		sig, init = unix.SIGKILL, 0
+	}
+	halted := proc.Halt(c.Group, sig, init)
+	c.keepPolicy()
+	c.Group.DrainOnly(to, cgroup.MoveWithin, func(pid int) bool { return pid == init || halted[pid] })
 }
 
 // forceIfAsleep does not wait to see a victim make no progress, if its SIGKILL has not woken it. A race may be lost by then.

@@ -16,6 +16,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,6 +28,8 @@ import (
 const (
 	mostReply   = 64 << 10
 	mostMetrics = 4 << 20
+	// mostLabels bounds one series. The parser's work grows with the square of its labels, and can't be interrupted.
+	mostLabels = 64
 )
 
 // parseCheck reads a probe's address. It contacts nothing.
@@ -44,7 +47,7 @@ func parseCheck(address string) (check, error) {
 		e := &exportedLatency{name: u.Fragment, client: probeClient()}
 		u.Scheme, u.Fragment = scheme, ""
 		e.url = u.String()
-		return check{every: costlyEvery, exported: e.read}, nil
+		return check{every: costlyEvery, exported: e.read, lags: e.lags.Load}, nil
 	case u.Scheme == "tcp" && u.Port() != "":
 		return check{every: probeEvery, timed: tcpCheck(u.Host, strings.TrimPrefix(u.Path, "/"))}, nil
 	case u.Scheme == "exec" && u.Host == "" && path.IsAbs(u.Path):
@@ -119,7 +122,14 @@ func commandCheck(program string) func(context.Context) error {
 type exportedLatency struct {
 	url, name string
 	client    *http.Client
-	counts    map[float64]uint64 // A histogram's, by upper bound, at the last reading.
+	last      histogram
+	lags      atomic.Bool // It is a summary or a gauge, which may cover any span of time.
+}
+
+// histogram is the sum of a metric's series.
+type histogram struct {
+	counts  map[float64]uint64 // By upper bound.
+	seconds float64
 }
 
 // read returns the p99 of what a histogram has counted since the last call, a summary's 0.99 quantile, or a gauge.
@@ -134,6 +144,9 @@ func (e *exportedLatency) read(ctx context.Context) (time.Duration, error) {
 	var own strings.Builder // Parsing the rest would cost far more than fetching it.
 	for line := range strings.Lines(string(page)) {
 		if strings.HasPrefix(strings.TrimPrefix(line, "# TYPE "), e.name) {
+			if strings.Count(line, `"`) > 2*mostLabels {
+				return 0, fmt.Errorf("%s has a series with over %d labels", e.url, mostLabels)
+			}
 			own.WriteString(strings.TrimSpace(line) + "\n")
 		}
 	}
@@ -155,7 +168,7 @@ func (e *exportedLatency) latency(family *dto.MetricFamily) (seconds float64, fo
 			seconds = value
 		}
 	}
-	counts := map[float64]uint64{}
+	h := histogram{counts: map[float64]uint64{}}
 	for _, m := range family.GetMetric() {
 		for _, q := range m.GetSummary().GetQuantile() {
 			if q.GetQuantile() == 0.99 {
@@ -163,33 +176,43 @@ func (e *exportedLatency) latency(family *dto.MetricFamily) (seconds float64, fo
 			}
 		}
 		for _, b := range m.GetHistogram().GetBucket() {
-			counts[b.GetUpperBound()] += b.GetCumulativeCount()
+			h.counts[b.GetUpperBound()] += b.GetCumulativeCount()
 		}
+		h.seconds += m.GetHistogram().GetSampleSum()
 		if m.GetGauge() != nil || m.GetUntyped() != nil {
 			take(m.GetGauge().GetValue() + m.GetUntyped().GetValue())
 		}
 	}
-	if len(counts) > 0 {
-		take(p99Between(e.counts, counts))
+	if len(h.counts) > 0 {
+		take(p99Between(e.last, h))
 	}
-	e.counts = counts
+	e.last = h
+	e.lags.Store(len(h.counts) == 0)
 	return seconds, found
 }
 
-// p99Between interpolates within a bucket, as Prometheus does. It returns zero if nothing was counted, or the counts began again.
-func p99Between(before, after map[float64]uint64) float64 {
-	all := float64(after[math.Inf(1)]) - float64(before[math.Inf(1)])
-	if len(before) == 0 || all <= 0 {
+// p99Between interpolates within a bucket, as Prometheus does, unless the histogram's sum shows that the requests lie near the
+// bucket's lower end. It returns zero if nothing was counted, or the counts began again.
+func p99Between(before, after histogram) float64 {
+	upTo := func(bound float64) float64 { return float64(after.counts[bound]) - float64(before.counts[bound]) }
+	all := upTo(math.Inf(1))
+	if len(before.counts) == 0 || all <= 0 {
 		return 0
 	}
-	var lower, below float64
-	for _, upper := range slices.Sorted(maps.Keys(after)) {
-		count := float64(after[upper]) - float64(before[upper])
+	seconds := after.seconds - before.seconds
+	var lower, below, least float64 // The requests took at least so many seconds, if none took longer than lower.
+	for _, upper := range slices.Sorted(maps.Keys(after.counts)) {
+		count := upTo(upper)
 		if count >= 0.99*all && !math.IsInf(upper, 1) {
-			return lower + (upper-lower)*(0.99*all-below)/(count-below)
+			above := (upper - lower) * (0.99*all - below) / (count - below)
+			if seconds > 0 && seconds >= least { // The p99 of an exponential tail is ln(100) times its mean.
+				above = min(above, math.Log(100)*(seconds-least)/(count-below))
+			}
+			return lower + above
 		} else if count >= 0.99*all {
 			break
 		}
+		least += (all - count) * (upper - lower)
 		lower, below = upper, count
 	}
 	return lower

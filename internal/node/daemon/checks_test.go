@@ -71,11 +71,13 @@ func TestAnExportedLatencyIsRead(t *testing.T) {
 		before, after string
 		want          time.Duration
 	}{
-		"a histogram's newest counts": {histogram(1_000_000, 0), histogram(1_000_098, 2), 60 * time.Millisecond},
-		"a histogram that is idle":    {histogram(5, 5), histogram(5, 5), 0},
-		"a histogram that restarted":  {histogram(50, 50), histogram(0, 5), 0},
-		"a summary":                   {"took 0", "# TYPE took summary\ntook{quantile=\"0.5\"} 1\ntook{quantile=\"0.99\"} 0.25\n", 250 * time.Millisecond},
-		"the highest of some gauges":  {"took 0", "took_long 9\r\ntook{a=\"1\"} 0.5\r\ntook{a=\"2\"} NaN\r\n", 500 * time.Millisecond},
+		"a histogram's newest counts":     {histogram(1_000_000, 0), histogram(1_000_098, 2), 60 * time.Millisecond},
+		"a sum that shows nothing":        {histogram(0, 0) + "took_sum 0\n", histogram(98, 2) + "took_sum 0.5\n", 60 * time.Millisecond},
+		"a sum near a bucket's lower end": {histogram(5, 0) + "took_sum 0.02\n", histogram(5, 100) + "took_sum 1.22\n", 19 * time.Millisecond},
+		"a histogram that is idle":        {histogram(5, 5), histogram(5, 5), 0},
+		"a histogram that restarted":      {histogram(50, 50), histogram(0, 5), 0},
+		"a summary":                       {"took 0", "# TYPE took summary\ntook{quantile=\"0.5\"} 1\ntook{quantile=\"0.99\"} 0.25\n", 250 * time.Millisecond},
+		"the highest of some gauges":      {"took 0", "took_long 9\r\ntook{a=\"1\"} 0.5\r\ntook{a=\"2\"} NaN\r\n", 500 * time.Millisecond},
 	} {
 		pages := make(chan string, 2)
 		pages <- c.before
@@ -85,6 +87,25 @@ func TestAnExportedLatencyIsRead(t *testing.T) {
 		reading(t, p)
 		if got := reading(t, p).Round(time.Millisecond); got != c.want {
 			t.Errorf("%s gave %v, want %v", name, got, c.want)
+		}
+		if lags := !strings.Contains(c.after, "histogram"); p.Lags() != lags {
+			t.Errorf("%s lags: %v, want %v", name, p.Lags(), lags)
+		}
+		server.Close()
+	}
+}
+
+func TestASeriesWithTooManyLabelsIsNotParsed(t *testing.T) {
+	for _, count := range []int{mostLabels, mostLabels + 1} {
+		var labels []string
+		for i := range count {
+			labels = append(labels, fmt.Sprintf(`a%d="b"`, i))
+		}
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, "took{%s} 1\n", strings.Join(labels, ","))
+		}))
+		if _, err := newProbe("metric+"+server.URL+"#took", time.Second).exported(t.Context()); (err != nil) != (count > mostLabels) {
+			t.Errorf("with %d labels, the error is %v", count, err)
 		}
 		server.Close()
 	}

@@ -29,7 +29,6 @@ import (
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/node/collapse"
-	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/planner"
@@ -39,7 +38,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	linuxtest.Main(m, map[string]func([]string) int{"agent": agentMain, "visitor": visitorMain})
+	linuxtest.Main(m, map[string]func([]string) int{"agent": agentMain, "visitor": visitorMain, "sentry": sentryMain})
 }
 
 type program struct {
@@ -75,7 +74,8 @@ type plainPolicy struct{}
 
 func (plainPolicy) History() []byte { return nil }
 
-func (plainPolicy) Decide(s *host.Sample, containers []host.Container, d *planner.Decision) {
+func (plainPolicy) Decide(in *planner.Inputs, d *planner.Decision) {
+	s, containers := in.Sample, in.Containers
 	const reserve, step = 128 * grant.MiB, 64 * grant.MiB
 	idle := s.Capacity.Memory - s.MemoryFloor - s.OtherMemory
 	for _, v := range s.Services {
@@ -96,7 +96,7 @@ func (plainPolicy) Decide(s *host.Sample, containers []host.Container, d *planne
 	for i := range containers {
 		d.Limits.Containers = append(d.Limits.Containers, host.ContainerLimits{ID: containers[i].ID, Collapse: true})
 	}
-	d.ClearTime = envelope.Restore / 4
+	d.Advice.ClearTime = reclaim.Restore / 4
 }
 
 // cluster is one real agent process, and just enough of a broker to drive it.
@@ -138,7 +138,9 @@ func newClusterOn(t testing.TB, node *linuxtest.Node, flags ...string) *cluster 
 	}
 	go c.accept(listener)
 	c.command = append([]string{
-		linuxtest.Program("agent"), "--certs", ca.Folder(pki.Node, "node"), "--brokers", listener.Addr().String(), "--metrics=",
+		// These are first, so that a shipped agent, or another release's, goes without. Nodes here share cores, which ushers don't expect.
+		linuxtest.Program("agent"), fmt.Sprint("--scratch-disk=", int64(c.Containers.Volume.Exactly)), "--ushers=off",
+		"--certs", ca.Folder(pki.Node, "node"), "--brokers", listener.Addr().String(), "--metrics=",
 		"--cgroup-parent", c.Path, "--cgroup-name", c.Scope.Name, "--cpus", c.Scope.CPUs, "--memory", strconv.Itoa(int(c.Scope.Memory)),
 		"--state-dir", c.StateDir, "--run-dir", c.RunDir, "--shared", linuxtest.Program(""), "--disk-reserve=0",
 	}, flags...)

@@ -12,7 +12,7 @@ import (
 
 // The node's own address stands for a cache of the cluster's DNS, which batch is kept from as it is from a pod.
 func TestBatchMayAskItsKubeletsNameserversAndNothingElseThere(t *testing.T) {
-	if onBothPaths(t) == nil {
+	if inOwnWorld(t) == nil {
 		return
 	}
 	serveEcho("tcp", ":53")

@@ -108,7 +108,7 @@ func TestAnExitIsNoSuccessOnASnapshotFromBeforeItThatNoAgentHasSeen(t *testing.T
 	c.launch()
 	c.halves("exited", "echo second >>result")
 	c.stop(syscall.SIGKILL)
-	putBack := diskFaults["snapshot"](c.StateDir)
+	putBack := c.snapshot(c.StateDir)
 	c.Signal("rest")
 	c.exitWithNoAgent("exited")
 	putBack()

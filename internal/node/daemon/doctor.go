@@ -21,8 +21,8 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux"
-	"sublet.example/sublet/internal/node/network"
 	"sublet.example/sublet/internal/node/sandbox"
+	"sublet.example/sublet/internal/node/status"
 )
 
 // Verdict is how one check came out.
@@ -105,9 +105,7 @@ func Doctor(ctx context.Context, s *Settings) Findings {
 		}
 		cfg.Containers.Store = nil // The trial leaves nothing there.
 		d.checkTrial(ctx, cfg)
-		if s.Network == "private" && !s.InPod {
-			d.note("network", "containers' TCP goes by veth pairs", network.CheckVeth(), Warning, "install the modules that docs/network.md lists, or set --network=tun")
-		}
+		d.checkNetwork(ctx, cfg)
 	}
 	if mounted {
 		d.checkMemory()
@@ -146,17 +144,20 @@ func describeScope(s linux.Scope) string {
 func trialSuffix() string { return "-trial-" + strconv.Itoa(os.Getpid()) }
 
 func (d *doctor) checkTrial(ctx context.Context, cfg linux.Config) {
-	if parent := cfg.Scope.Parent; cfg.Scope.CPUs != "" && parent.CheckWhole() != nil {
-		// The agent would make the rest of it. A check must leave it as it is, and so makes a node beside it.
+	if parent := cfg.Scope.Parent; cfg.Scope.CPUs != "" && !parent.Complete() {
+		// The agent would make what is missing of it. A check must leave it as it is, and so makes a node beside it.
 		cfg.Scope.Parent = parent.Child("../" + filepath.Base(parent.String()) + trialSuffix())
 	}
 	trial, err := linux.RunTrial(ctx, cfg, linux.Nearest(cfg.StateDir))
 	if !d.note("containers", fmt.Sprintf("a trial container ran under every limit, in %v", trial.Took.Round(time.Millisecond)), err, Failed,
-		"the agent needs Linux 5.12 or later, /bin/sh, writable cgroups, the right to make namespaces, and the kernel modules overlay and tun") {
+		"the agent needs Linux 5.12 or later, /bin/sh, writable cgroups, the right to make namespaces, and the kernel module overlay") {
 		return
 	}
 	d.note("cpu priority", "batch gets cpu.idle", unless(trial.Idle, "the kernel has no cpu.idle, so batch gets only the lowest weight"), Warning,
 		"use Linux 5.15 or later; until then, give services a latency probe")
+	ushers := status.Ushers(trial.Ushers)
+	d.note("ushers", ushers, unless(trial.Ushers.Moves != linux.UshersOff || trial.Ushers.Starts == 0, "%s", ushers), Warning,
+		"give the agent what docs/ushers.md lists, or set --ushers=off")
 	d.note("io priority", "batch gets the idle class, and "+strings.Join(trial.IO, ", "),
 		unless(len(trial.IO) > 0, "batch gets the idle class, which only the bfq and mq-deadline schedulers heed; cgroups offer no IO weight"), Warning,
 		"use one of those schedulers on the disk of --state-dir, or keep that off the services' disks")
@@ -169,29 +170,27 @@ func (d *doctor) checkTrial(ctx context.Context, cfg linux.Config) {
 func (d *doctor) checkServices(ctx context.Context, scope linux.Scope) {
 	units := newUnitHooks(d.RunDir)
 	sources, probes, err := d.sources(scope, units)
-	var found linux.Findings
+	var found *linux.Findings
 	if err == nil {
 		units.ask(ctx)
-		found, err = sources[0].Find()
+		found, err = linux.Search(scope, append(sources, d.checkKubernetes(ctx, scope)))
 	}
 	if err != nil {
 		d.note("services", "", err, Failed, "correct the rule; `systemd-cgls` shows the tree")
 		return
 	}
-	pods := d.checkKubernetes(ctx, scope)
-	found.Services = append(found.Services, pods.Services...)
-	d.checkHooks(append(found.Unhooked, pods.Unhooked...))
-	if why, err := linux.WhyClosed(scope, found.Services); why != "" && err == nil {
-		d.note("capacity", "", errors.New(why), Failed, "leave some CPUs and memory nodes that no service has to itself")
+	d.checkHooks(found.Unhooked)
+	if found.Closed != "" {
+		d.note("capacity", "", errors.New(found.Closed), Failed,
+			"leave some CPUs and memory nodes that no service has to itself, and room on the kubelet's disks")
 	}
 	var unread, unpressed error
 	var requested grant.Resources
 	for _, s := range found.Services {
-		if s.Cgroup == "" {
+		if requested = requested.Add(s.Request); s.Cgroup == "" {
 			continue
 		}
 		group := scope.Parent.Child(s.Cgroup)
-		requested = requested.Add(s.Request)
 		meter, err := group.Meter()
 		if err != nil {
 			unread = cmp.Or(unread, group.CheckWhole(), err)

@@ -3,71 +3,43 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
-	"os"
 	"path/filepath"
-	"slices"
-	"strings"
-
-	"github.com/moby/sys/mountinfo"
 
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/scratch"
 )
 
-// checkScratchDisk warns of a file system on which a fault could pass unseen, or a shortage cost more containers than it must.
+// checkScratchDisk says where scratch space would be, and how much there would be of it.
 func (d *doctor) checkScratchDisk() {
-	state, err := filepath.Abs(d.StateDir)
-	dir := linux.Nearest(filepath.Join(state, scratch.Dir))
-	if err == nil {
-		err = checkOwnDisk(state)
+	cfg, unset := d.hostConfig()
+	scope, unscoped := d.Scope()
+	if cfg.Scope = scope; d.InPod || unset != nil || unscoped != nil { // A pod's agent runs no tasks, and the others have been noted.
+		return
 	}
-	d.note("own disk", "only Sublet writes to the file system of "+dir, err, Warning,
-		"mount a file system of its own on --state-dir; except on XFS, a program that takes all of a shared one for under 0.1 s can cut a task's file unseen")
-	err = scratch.CheckQuotas(dir)
-	if err != nil {
-		err = fmt.Errorf("%s has no project quotas for Sublet, so a short disk may cost all containers if they have many files (%w)", dir, err)
-	}
-	d.note("quotas", "project quotas give each container's use of the disk", err, Warning,
-		"use Linux 5.14 or later, and mount XFS with prjquota, or make ext4 with -O project,quota")
-}
-
-// checkOwnDisk fails if the file system of scratch space has anything that is not in the state folder.
-func checkOwnDisk(state string) error {
-	path := filepath.Join(state, scratch.Dir)
-	nearest := linux.Nearest(path)
-	resolved, err := filepath.EvalSymlinks(nearest)
-	if err != nil {
-		return err
-	}
-	path = filepath.Join(resolved, strings.TrimPrefix(path, nearest))
-	mounts, err := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return !scratch.Beneath(path, m.Mountpoint), false })
-	if err != nil {
-		return err
-	}
-	if len(mounts) == 0 {
-		return fmt.Errorf("nothing is mounted above %s", path)
-	}
-	slices.SortStableFunc(mounts, func(a, b *mountinfo.Info) int { return len(a.Mountpoint) - len(b.Mountpoint) })
-	mount := mounts[len(mounts)-1] // Of two on one folder, the later covers the earlier.
-	if mount.Root != "/" {
-		return fmt.Errorf("%s is only a part of the file system of %s", mount.Mountpoint, mount.Source)
-	}
-	for dir := filepath.Dir(path); dir != mount.Mountpoint && scratch.Beneath(dir, mount.Mountpoint); dir = filepath.Dir(dir) {
-		if other := besides(dir); other != "" {
-			return fmt.Errorf("scratch space shares its file system with %s", other)
+	dir, sizing := linux.Nearest(filepath.Join(cfg.StateDir, scratch.Dir)), cfg.Volume()
+	if sizing == (scratch.Sizing{}) {
+		d.note("scratch disk", "only Sublet writes to the file system of "+dir, nil, Warning, "")
+		err := scratch.CheckQuotas(dir)
+		if err != nil {
+			err = fmt.Errorf("%s has no project quotas for Sublet, so a short disk may cost all containers if they have many files (%w)", dir, err)
 		}
+		d.note("quotas", "project quotas give each container's use of the disk", err, Warning,
+			"use Linux 5.14 or later, and mount XFS with prjquota, or make ext4 with -O project,quota")
+		return
 	}
-	return nil
-}
-
-// besides returns some other file in the folder that has path, if there is any.
-func besides(path string) string {
-	entries, _ := os.ReadDir(filepath.Dir(path)) // The agent has yet to make one that is missing.
-	for _, e := range entries {
-		if e.Name() != filepath.Base(path) && e.Name() != "lost+found" {
-			return filepath.Join(filepath.Dir(path), e.Name())
-		}
+	room, inUse := linux.VolumeInUse(cfg.RunDir)
+	var err error
+	if !inUse {
+		free, unread := linux.ReadDisk(dir)
+		room, err = sizing.Room(free.Bytes-cfg.DiskReserve, cfg.DiskReserve)
+		err, room = cmp.Or(unread, err), room+cfg.DiskReserve
 	}
-	return ""
+	room -= cfg.DiskReserve
+	if d.note("scratch disk", fmt.Sprintf("while there are containers, %v of the disk of %s is set aside for them, on a loop device", room, dir), err, Failed,
+		"free some room, lower --scratch-disk or --disk-reserve, or mount a file system of its own on --state-dir") && room < cfg.Containers.Scratch {
+		d.note("scratch", "", fmt.Errorf("all containers together have less room than the %v that --scratch allows each", cfg.Containers.Scratch), Warning,
+			"raise --scratch-disk, or lower --scratch")
+	}
 }

@@ -39,3 +39,30 @@ func TestDoctorNamesACgroupThatIsInOneHierarchy(t *testing.T) {
 		}
 	}
 }
+
+func TestDoctorPassesANodeThatIsNotYetInAnOptionalHierarchy(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, "--keeper", linuxtest.Program("sublet-keeper"))
+	if c.Scope.Parent.V2 {
+		t.Skip("cgroup v2 has only one hierarchy")
+	}
+	optional := c.Scope.Parent.Only(cgroup.Systemd, cgroup.Freezer)
+	sure(0, optional.Remove())
+	if report := c.doctor(); !strings.Contains(report, "ok       containers") {
+		t.Error(report)
+	}
+	for _, dir := range optional.Dirs {
+		if _, err := os.Stat(dir); err == nil {
+			t.Errorf("the check has made %s", dir)
+		}
+	}
+}
+
+func TestDoctorCountsTheServicesThatTheAgentDoes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, "--keeper", linuxtest.Program("sublet-keeper"), "--services", "cgroup=we? cpu=0.1 memory=64Mi", "--services", "cgroup=w?b cpu=0.5 memory=512Mi")
+	c.Service("web", "say").Heard()
+	if report := c.doctor(); !strings.Contains(report, "found 1, which request 0.1 cores, 64Mi") {
+		t.Error(report)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/vishvananda/netlink"
@@ -20,7 +21,7 @@ func TestBatchsUploadsLeaveNoQueueForAServiceToWaitIn(t *testing.T) {
 	if os.Getenv("SUBLET_TEST_EMULATED") != "" {
 		t.Skip("an emulated machine can't fill a link")
 	}
-	w := onBothPaths(t)
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}
@@ -61,5 +62,42 @@ func TestBatchsUploadsLeaveNoQueueForAServiceToWaitIn(t *testing.T) {
 		if median > 12 {
 			t.Errorf("the link's queue went through %v ms", queues)
 		}
+	}
+}
+
+func TestBatchsDatagramsKeepTheNodesOwnQueueShort(t *testing.T) {
+	if os.Getenv("SUBLET_TEST_EMULATED") != "" {
+		t.Skip("an emulated machine can't fill a link")
+	}
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	const bytesASecond, settled, samples, every = 2 << 20, 3000, 41, 50 // The last three count datagrams.
+	uplink := sure(netlink.LinkByName("uplink"))
+	sure(0, netlink.QdiscAdd(&netlink.Tbf{
+		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: uplink.Attrs().Index, Parent: netlink.HANDLE_ROOT},
+		Rate:       bytesASecond, Limit: bytesASecond, Buffer: netlink.Xmittime(bytesASecond, 16<<10),
+	}))
+	var arrived atomic.Int32
+	queued := make(chan uint32, samples)
+	w.onFarMachine(func() {
+		serveDatagrams(farV4+":7000", func([]byte) []byte {
+			if n := arrived.Add(1); n > settled && n%every == 0 && len(queued) < samples {
+				queued <- sure(netlink.QdiscList(uplink))[0].Attrs().Statistics.Queue.Backlog
+			}
+			return nil
+		})
+	})
+	c := newCluster(t, 2)
+	c.launch()
+	c.visit("sender", "burst,1000000000,"+farV4+":7000")
+	linuxtest.Patiently(t, "enough has arrived", func() bool { return len(queued) == samples })
+	var queues []uint32
+	for range samples {
+		queues = append(queues, <-queued*1000/bytesASecond)
+	}
+	if median := slices.Sorted(slices.Values(queues))[samples/2]; median > 12 {
+		t.Errorf("the link's queue went through %v ms", queues)
 	}
 }

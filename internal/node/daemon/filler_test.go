@@ -17,21 +17,28 @@ import (
 // The disks with project quotas are those that .ci/kernel makes.
 func TestATaskThatFillsADiskIsEvictedAloneAndItsNeighbourFinishes(t *testing.T) {
 	const reserve, room = 256 * grant.MiB, 72 * grant.MiB
-	for _, disk := range append(filepath.SplitList(os.Getenv("SUBLET_TEST_QUOTA_DISKS")), "tmpfs") {
+	for _, disk := range append(filepath.SplitList(os.Getenv("SUBLET_TEST_QUOTA_DISKS")), "tmpfs", "volume") {
 		t.Run(filepath.Base(disk), func(t *testing.T) {
-			c := newCluster(t, 1, "--disk-reserve="+reserve.String())
+			c := newCluster(t, 1, "--disk-reserve="+reserve.String(), "--scratch-disk="+room.String())
 			sure(0, os.MkdirAll(c.StateDir, 0o700))
-			if disk == "tmpfs" {
+			switch disk {
+			case "volume":
+			case "tmpfs":
 				sure(0, syscall.Mount("disk", c.StateDir, "tmpfs", 0, fmt.Sprintf("size=%d,nr_inodes=100000", reserve+room)))
-			} else {
-				dir := sure(os.MkdirTemp(disk, "state")) //nolint:usetesting // It must be on that disk.
-				t.Cleanup(func() { sure(0, os.RemoveAll(dir)) })
-				sure(0, syscall.Mount(dir, c.StateDir, "", syscall.MS_BIND, ""))
-				ballast := sure(os.Create(filepath.Join(dir, "ballast")))
-				sure(0, syscall.Fallocate(int(ballast.Fd()), 0, 0, int64(sure(linux.ReadDisk(dir)).Bytes-reserve-room)))
+			default: // All of it, so that it is the state folder's own.
+				t.Cleanup(func() {
+					for _, left := range sure(filepath.Glob(disk + "/*")) {
+						sure(0, os.RemoveAll(left))
+					}
+				})
+				sure(0, syscall.Mount(disk, c.StateDir, "", syscall.MS_BIND, ""))
+				ballast := sure(os.Create(filepath.Join(disk, "ballast")))
+				sure(0, syscall.Fallocate(int(ballast.Fd()), 0, 0, int64(sure(linux.ReadDisk(disk)).Bytes-reserve-room)))
 				sure(0, ballast.Close())
 			}
-			t.Cleanup(func() { sure(0, syscall.Unmount(c.StateDir, syscall.MNT_DETACH)) })
+			if disk != "volume" {
+				t.Cleanup(func() { sure(0, syscall.Unmount(c.StateDir, syscall.MNT_DETACH)) })
+			}
 			c.launch()
 			c.halves("neighbour", "echo second | tee -a result")
 			for _, id := range []container.ID{"filler", "its-next-try"} {

@@ -8,21 +8,16 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/google/go-cmp/cmp"
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/network"
 )
 
 // silentV4 is beyond the far machine, which forwards nothing.
@@ -44,7 +39,7 @@ func (c *cluster) awaitSuccess(id container.ID) {
 
 func TestFlowsThatATaskHasDroppedDoNotHoldUpItsNext(t *testing.T) {
 	skipIfEmulated(t)
-	w := onBothPaths(t)
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}
@@ -61,11 +56,11 @@ func TestFlowsThatATaskHasDroppedDoNotHoldUpItsNext(t *testing.T) {
 }
 
 func TestATaskThatConnectsForEachRecordLeavesAServiceItsPorts(t *testing.T) {
-	w := onBothPaths(t)
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}
-	const firstPort, ports, database = 40000, 80, farV4 + ":7000"
+	const firstPort, ports, database = 65456, 80, farV4 + ":7000" // With no room above, batch's are among them.
 	w.sh("echo %d %d >/proc/sys/net/ipv4/ip_local_port_range", firstPort, firstPort+ports-1)
 	w.onFarMachine(func() { serveEcho("tcp", database) })
 	c := newCluster(t, 2)
@@ -81,9 +76,70 @@ func TestATaskThatConnectsForEachRecordLeavesAServiceItsPorts(t *testing.T) {
 	}
 }
 
+// If a service drew a port that batch had, the node would translate it, and only for as long as the agent's rules last.
+func TestAServicesConnectionsToBatchsServerOutliveTheAgentsRules(t *testing.T) {
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	const database = farV4 + ":7000"
+	w.sh("echo 40000 40079 >/proc/sys/net/ipv4/ip_local_port_range")
+	w.onFarMachine(func() { serveEcho("tcp", database) })
+	c := newCluster(t, 2)
+	c.launch()
+	c.visit("loader", append(slices.Repeat([]string{"dial,tcp," + database}, 20), "await,"+c.File("exit"))...)
+	c.hear("loader", "waiting")
+	var services []net.Conn
+	for range 70 {
+		conn := sure(net.Dial("tcp", database))
+		defer conn.Close()
+		services = append(services, conn)
+	}
+	c.Signal("exit")
+	c.awaitSuccess("loader")
+	c.stop(syscall.SIGTERM)
+	for _, conn := range services {
+		if err := echoAll(conn, 10); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAPortServesAgainWhileItsServerStillHasItInTimeWait(t *testing.T) {
+	skipIfEmulated(t)
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	w.sh("echo 65456 65535 >/proc/sys/net/ipv4/ip_local_port_range") // Batch has 20.
+	w.onFarMachine(func() { serveEach(sure(net.Listen("tcp", ":7000")), func(net.Conn) {}) })
+	c := newCluster(t, 2)
+	c.launch()
+	for _, id := range []container.ID{"first", "second", "third", "fourth"} {
+		c.finishes(id, "fetch,15,"+farV4+":7000")
+		linuxtest.Patiently(t, "its ports are free", func() bool { return trackedFlowsTo(7000) == 0 })
+	}
+}
+
+func TestDatagramsMayLeaveFromAsManyPortsAsTheNodesOwn(t *testing.T) {
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	const sent = 150
+	w.sh("echo 65136 65535 >/proc/sys/net/ipv4/ip_local_port_range")
+	var visits *atomic.Int32
+	w.onFarMachine(func() { visits = countVisits(":7000") })
+	c := newCluster(t, 2)
+	c.launch()
+	c.visit("metrics", fmt.Sprint("flood,", sent, ",", farV4, ":7000"), "await,"+c.File("never"))
+	c.hear("metrics", "waiting")
+	linuxtest.Eventually(t, "all have arrived", func() bool { return visits.Load() == sent })
+}
+
 func TestManyConnectionsAtOnceArriveWholeOrAreSeenToFail(t *testing.T) {
 	skipIfEmulated(t)
-	w := onBothPaths(t)
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}
@@ -107,56 +163,6 @@ func TestManyConnectionsAtOnceArriveWholeOrAreSeenToFail(t *testing.T) {
 	for id := range steps {
 		c.awaitSuccess(id)
 	}
-}
-
-func TestBytesThatADeadGatewayNeverSawAreTheNodesFault(t *testing.T) {
-	w := onBothPaths(t)
-	if w == nil {
-		return
-	}
-	w.onFarMachine(func() { serveEcho("tcp", ":7000") })
-	c, reach := newCluster(t, 2), "reach,tcp,"+farV4+":7000"
-	c.launch()
-	lastWords := map[container.ID]string{"open": "send", "closed": "send,and close"}
-	for id, step := range lastWords {
-		c.visit(id, reach, "await,"+c.File("starved"), step, "await,"+c.File("dead"), reach)
-		c.hear(id, "starved")
-	}
-	gateway := c.gateways()[0]
-	c.signal(gateway, syscall.SIGSTOP)
-	linuxtest.Eventually(t, "the gateway has stopped", func() bool {
-		return !slices.ContainsFunc(sure(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", gateway))), func(path string) bool {
-			return !strings.Contains(string(sure(os.ReadFile(path))), ") T ")
-		})
-	})
-	c.Signal("starved")
-	for id := range lastWords {
-		c.hear(id, "dead")
-	}
-	c.killGateways()
-	c.Signal("dead")
-	for id := range lastWords {
-		c.hear(id, "done")
-		if end := c.end(id); end.Reason != container.NodeFault {
-			t.Errorf("%s ended as %+v", id, end)
-		}
-	}
-}
-
-func TestACallThatBeginsWhileAGatewayIsReplacedGetsThrough(t *testing.T) {
-	skipIfEmulated(t)
-	w := onBothPaths(t)
-	if w == nil {
-		return
-	}
-	w.onFarMachine(func() { serveEcho("tcp", ":7000") })
-	c := newCluster(t, 2)
-	c.launch()
-	c.visit("eager", "await,"+c.File("dead"), "drum,900,"+farV4+":7000")
-	c.hear("eager", "waiting")
-	c.killGateways()
-	c.Signal("dead")
-	c.awaitSuccess("eager")
 }
 
 func TestAClosedSocketOutwaitsADestinationThatPauses(t *testing.T) {
@@ -185,59 +191,6 @@ func TestAClosedSocketOutwaitsADestinationThatPauses(t *testing.T) {
 	time.Sleep(9 * time.Second) // By default its kernel would give up after eight of those timeouts.
 	c.hear("sender", fmt.Sprint("it sent ", sure(io.Copy(io.Discard, sure(listener.Accept()))), " bytes"))
 	c.expectEnd("sender", container.Exited, 0)
-}
-
-func TestBatchObeysTheNodesFirewallAndChangesNothingOfItsNetwork(t *testing.T) {
-	if _, err := os.Stat("/sbin/nft"); err != nil {
-		t.Skip("it needs nft: ", err)
-	}
-	w := onBothPaths(t)
-	if w == nil {
-		return
-	}
-	var forbidden atomic.Int32
-	w.onFarMachine(func() {
-		serveEcho("tcp", ":7000")
-		serveEach(sure(net.Listen("tcp", ":7001")), func(net.Conn) { forbidden.Add(1) })
-	})
-	w.sh(`/sbin/nft 'table inet host {
-		chain forward { type filter hook forward priority 0; policy drop; }
-		chain input { type filter hook input priority 0; policy drop; iif lo accept; ct state established accept; tcp dport 53942-60999 accept; }
-		chain output { type filter hook output priority 0; ct state invalid drop; meta skuid nobody tcp dport 7001 reject with tcp reset; }
-	}'`)
-	describe := func() string {
-		return string(sure(exec.Command("/bin/sh", "-c", `/sbin/ip -o link | cut -d: -f2; /sbin/ip -4 route show table all; /sbin/ip rule; /sbin/nft list ruleset
-			grep -rs . /proc/sys/net | grep -v 'conntrack_count\|fastopen_key'`).Output()))
-	}
-	before := describe()
-	c := newCluster(t, 2)
-	c.launch()
-	address := c.serveOnPort("worker", nodeV4, "stream,2,"+farV4+":7000", "miss,tcp,"+farV4+":7001", "serve,echo", "await,"+c.File("never"))
-	w.echoFromFar(address)
-	if forbidden.Load() > 0 {
-		t.Error("it got past the firewall")
-	}
-	if diff := cmp.Diff(before, describe()); diff != "" {
-		t.Errorf("the node's network has changed:\n%s", diff)
-	}
-}
-
-func TestTCPGoesByVethWhereverTheKernelHasWhatThatNeeds(t *testing.T) {
-	w := onBothPaths(t)
-	if w == nil {
-		return
-	}
-	want := "eth0"
-	if err := network.CheckVeth(); err == nil && os.Getenv("SUBLET_NETWORK") == "private" {
-		want = "tcp0"
-	} else if symbols, _ := os.ReadFile("/proc/kallsyms"); err != nil && strings.Contains(string(symbols), " nft_dup_ipv6_eval") {
-		t.Error(err)
-	}
-	w.onFarMachine(func() { serveEcho("tcp", ":7000") })
-	c := newCluster(t, 2)
-	c.launch()
-	c.finishes("sender", "listen,tcp,:80", "reach,tcp,"+farV4+":7000", "reach,tcp,["+farV6+"]:7000", "devices")
-	c.hear("sender", "packets came by ["+want+"]")
 }
 
 func skipIfEmulated(t *testing.T) {

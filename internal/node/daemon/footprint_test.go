@@ -40,7 +40,10 @@ func BenchmarkFootprint(b *testing.B) {
 		c.start(container.ID(fmt.Sprint("steady-", i)), task("sleep", "1h"))
 	}
 	programs := []int{c.agent.Process.Pid, c.keeper(0)}
-	gateway, _ := c.Scope.Parent.Child(c.Scope.Name + "-gateway").Processes()
+	if ushers := c.anyUshers(); ushers != 0 {
+		programs = append(programs, ushers)
+	}
+	resolver, _ := c.Scope.NetworkGroup().Processes()
 	measure := func(name string) {
 		time.Sleep(3 * time.Second)
 		before := usageOf(b, programs...)
@@ -48,7 +51,8 @@ func BenchmarkFootprint(b *testing.B) {
 		after := usageOf(b, programs...)
 		b.ReportMetric(100*(after.cpu-before.cpu).Seconds()/window.Seconds(), name+"-%core")
 		b.ReportMetric(after.rss.GiB()*1024, name+"-MiB")
-		b.Logf("%s: the agent has %v, the keeper %v, and the gateway %v", name, usageOf(b, programs[0]), usageOf(b, programs[1]), usageOf(b, gateway...))
+		b.Logf("%s: the agent has %v, the keeper %v, the ushers %v, and the resolver %v",
+			name, usageOf(b, programs[0]), usageOf(b, programs[1]), usageOf(b, programs[2:]...), usageOf(b, resolver...))
 	}
 	measure("steady")
 	b.Logf("each waiter holds %d KiB of its own", waiterMemory(b, c.Batch().Leaf("c-steady-0"))/grant.KiB)

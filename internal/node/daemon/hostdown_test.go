@@ -9,7 +9,7 @@ import (
 )
 
 func TestAHostThatIsDownDoesNotPassForOneThatRefuses(t *testing.T) {
-	w := onBothPaths(t)
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}

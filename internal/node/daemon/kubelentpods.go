@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"strings"
 
@@ -65,7 +66,7 @@ func (s *Settings) checkLentPods(scope linux.Scope) error {
 }
 
 // joinKubelet sets a node up beside its machine's pods, and has it admit lent ones if it is to. It returns the node's labels.
-func (s *Settings) joinKubelet(ctx context.Context, cfg *linux.Config, v *survey) (labels map[string]string, _ error) {
+func (s *Settings) joinKubelet(ctx context.Context, cfg *linux.Config, v *survey, log *slog.Logger) (map[string]string, error) {
 	s.besidePods(&cfg.Containers, v.kubelet)
 	if err := s.checkLentPods(v.scope); err != nil {
 		return nil, SettingError{err}
@@ -74,12 +75,27 @@ func (s *Settings) joinKubelet(ctx context.Context, cfg *linux.Config, v *survey
 	}
 	cfg.Pods, cfg.InPod, cfg.StateFiles = v.kubelet, s.InPod, append([]string{chartsCerts}, stateFiles...)
 	cfg.ShapePods = shaper.Run
-	labels = map[string]string{}
-	maps.Copy(labels, s.Labels)
-	labels[grant.PodsLabel] = grant.PodsToo
+	labels, err := s.podLabels(v.scope)
+	if err != nil { // It runs on, so that the pods that it has can finish.
+		log.Error("this node takes no new lent pods", "cause", err)
+	}
 	if s.InPod {
-		labels[grant.PodsLabel] = grant.PodsOnly
 		return labels, linux.AwaitOtherAgent(ctx, cfg.StateDir)
+	}
+	return labels, nil
+}
+
+var errCgroupfs = errors.New("the kubelet's cgroup driver is cgroupfs, with which a restart of containerd can lose a pod's result; use systemd")
+
+// podLabels returns the labels of a node that has passed checkLentPods. They invite pods unless the error says why not.
+func (s *Settings) podLabels(scope linux.Scope) (map[string]string, error) {
+	if !strings.HasSuffix(scope.Name, poddriver.SliceSuffix) {
+		return s.Labels, errCgroupfs
+	}
+	labels := map[string]string{}
+	maps.Copy(labels, s.Labels)
+	if labels[grant.PodsLabel] = grant.PodsToo; s.InPod {
+		labels[grant.PodsLabel] = grant.PodsOnly
 	}
 	return labels, nil
 }

@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -97,7 +98,8 @@ func (s *Settings) besidePods(containers *exec.Options, pods *kubelet.Source) {
 // checkKubernetes returns the machine's pods, and says nothing on a machine with no kubelet.
 func (d *doctor) checkKubernetes(ctx context.Context, scope linux.Scope) linux.Findings {
 	if d.LentPods {
-		d.note("lent pods", "they will run in "+scope.Name, d.checkLentPods(scope), Failed, "correct that, or turn off --lent-pods")
+		_, refusal := d.podLabels(scope)
+		d.note("lent pods", "they will run in "+scope.Name, cmp.Or(d.checkLentPods(scope), refusal), Failed, "correct that, or turn off --lent-pods")
 	}
 	source, err := d.kubelet(scope, slog.New(slog.DiscardHandler), true)
 	var found linux.Findings

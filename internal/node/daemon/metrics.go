@@ -8,6 +8,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/linux"
 )
 
 func describe(name, help string, labels ...string) *prometheus.Desc {
@@ -31,6 +32,12 @@ var (
 	endedDesc    = describe("containers_ended_total", "Containers that this agent saw end.", "reason")
 	repairsDesc  = describe("limit_repairs_total", "Limits that were found changed by another program, and put back.")
 	keepersDesc  = describe("keeper_starts_total", "Keepers that this agent had to start.")
+
+	ushersDesc      = describe("ushers", "1 for whose threads the ushers move at this moment.", "moves")
+	usherStartsDesc = describe("usher_starts_total", "Times that this agent started the ushers.")
+	usherMovesDesc  = describe("usher_moves_total", "Threads that the ushers brought to another core.", "of")
+	usherStraysDesc = describe("usher_strays_total", "Moves that did not land where they were aimed.")
+	usherMindedDesc = describe("usher_minded_total", "Times that a lent priority had to be taken back.")
 )
 
 // Describe implements [prometheus.Collector].
@@ -71,6 +78,14 @@ func (w *witness) Collect(out chan<- prometheus.Metric) {
 	gauge(waitingDesc, float64(s.Usage.Waiting))
 	counter(repairsDesc, s.Repairs)
 	counter(keepersDesc, w.KeepersStarted())
+	for _, moves := range []linux.UsherSetting{linux.UshersAll, linux.UshersBatch, linux.UshersOff} {
+		gauge(ushersDesc, oneIf(moves == s.Ushers.Moves), string(moves))
+	}
+	counter(usherStartsDesc, s.Ushers.Starts)
+	counter(usherMovesDesc, uint64(s.Ushers.Counts.Services), "services")
+	counter(usherMovesDesc, uint64(s.Ushers.Counts.Batch), "batch")
+	counter(usherStraysDesc, uint64(s.Ushers.Counts.Strays))
+	counter(usherMindedDesc, uint64(s.Ushers.Counts.Minded))
 
 	var ended container.Tally
 	w.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,12 +15,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/net/dns/dnsmessage"
 	"golang.org/x/sys/unix"
 
@@ -51,29 +53,17 @@ type world struct {
 }
 
 // inOwnWorld runs the test again in new network and mount namespaces, and returns a world only there.
-func inOwnWorld(t *testing.T) *world { return inWorlds(t, "private") }
-
-// onBothPaths is inOwnWorld, once for each way that a container's TCP can take.
-func onBothPaths(t *testing.T) *world {
-	if os.Getenv("SUBLET_TEST_EMULATED") != "" { // Each of the two emulated machines has the modules for one.
-		return inOwnWorld(t)
-	}
-	return inWorlds(t, "private", "tun")
-}
-
-func inWorlds(t *testing.T, networks ...string) *world {
+func inOwnWorld(t *testing.T) *world {
 	const outside = "SUBLET_TEST_OUTER_NETWORK"
 	if ours := sure(os.Readlink("/proc/thread-self/ns/net")); !strings.HasPrefix(os.Getenv(outside), "net:") || os.Getenv(outside) == ours {
 		t.Parallel()
 		linuxtest.NewNode(t, 1) // It skips the test if it must.
-		for _, setting := range networks {
-			cmd := exec.Command(linuxtest.Program("test"), "-test.v", "-test.run=^"+t.Name()+"$", fmt.Sprint("-speed-runs=", *speedRuns))
-			cmd.Env = append(os.Environ(), outside+"="+ours, "SUBLET_NETWORK="+setting)
-			cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNET | unix.CLONE_NEWNS}
-			out, err := cmd.CombinedOutput()
-			if t.Logf("with --network=%s:\n%s", setting, out); err != nil || !bytes.Contains(out, []byte("--- PASS")) {
-				t.Errorf("that failed: %v", err)
-			}
+		cmd := exec.Command(linuxtest.Program("test"), "-test.v", "-test.run=^"+t.Name()+"$", fmt.Sprint("-speed-runs=", *speedRuns))
+		cmd.Env = append(os.Environ(), outside+"="+ours)
+		cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNET | unix.CLONE_NEWNS}
+		out, err := cmd.CombinedOutput()
+		if t.Logf("%s", out); err != nil || !bytes.Contains(out, []byte("--- PASS")) {
+			t.Errorf("that failed: %v", err)
 		}
 		return nil
 	}
@@ -174,6 +164,7 @@ func visitorMain(steps []string) int {
 			conn, err = (&net.Dialer{KeepAlive: -1}).Dial(network, address) // As in most programs, one that waits sends nothing.
 			switch {
 			case err == nil && verb == "upload": // And exit, without waiting for it to arrive.
+				sure(0, conn.(*net.TCPConn).SetWriteBuffer(208<<10)) // For all of the tail that serveSlowly leaves.
 				_, err = conn.Write(bytes.Repeat([]byte("0123456789"), 2<<20))
 			case err == nil && verb == "abort": // Once the destination has taken nothing for a second.
 				for err == nil {
@@ -208,15 +199,17 @@ func visitorMain(steps []string) int {
 			if conn, _ = net.DialTimeout(network, address, time.Second); conn != nil {
 				_, _ = conn.Write([]byte("hello\n"))
 			}
+		case "dial":
+			conn, err = net.Dial(network, address)
+		case "shut":
+			_, err = net.DialTimeout(network, address, 20*time.Second)
+			err = unless(errors.Is(err, unix.ECONNREFUSED), "it gave %v", err)
+		case "refused", "impatient":
+			err = useConnection(verb, conn)
 		case "timeout":
 			err = awaitTimeout(conn.(*net.TCPConn))
 		case "again":
 			err = echo()
-		case "send":
-			_, err = conn.Write([]byte("last words"))
-			if network == "and close" {
-				_ = conn.Close()
-			}
 		case "listen":
 			_, err = net.Listen(network, strings.Replace(address, "HOST", sure(os.Hostname()), 1))
 		case "unread":
@@ -246,7 +239,7 @@ func (c *cluster) visit(id container.ID, steps ...string) {
 }
 
 func TestBatchHasAWayOutAndNoWayIntoItsNode(t *testing.T) {
-	w := onBothPaths(t)
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}
@@ -309,50 +302,60 @@ func TestBatchHasAWayOutAndNoWayIntoItsNode(t *testing.T) {
 	c.hear("sharer", "done")
 }
 
-// awaitAcknowledgements returns once the containers have acknowledged all that a gateway has sent them by veth. An acknowledgement that
-// is delayed past the gateway's death is answered with a reset, and a socket that is gone can't show that all it sent has arrived.
-func (c *cluster) awaitAcknowledgements(gateway int) {
-	c.t.Helper()
-	const containerV4 = "192.0.0.2"
-	linuxtest.Eventually(c.t, "the last replies are acknowledged", func() bool {
-		for _, thread := range sure(filepath.Glob(fmt.Sprintf("/proc/%d/task/*", gateway))) { // One is in the hub's namespace.
-			for _, socket := range sure(sure(procfs.NewFS(thread)).NetTCP()) { //nolint:staticcheck // Netlink needs a module that one guest lacks.
-				if socket.RemAddr.String() == containerV4 && socket.TxQueue > 0 {
-					return false
-				}
-			}
-		}
-		return true
-	})
-}
-
-func TestAConnectionOutlivesItsAgentAndANetworkItsGateway(t *testing.T) {
-	w := onBothPaths(t)
+func TestConnectionsAndLookUpsOutliveTheirAgent(t *testing.T) {
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}
-	w.onFarMachine(func() { serveEcho("tcp", ":7000") })
-	c, reach := newCluster(t, 2), "reach,tcp,"+farV4+":7000"
+	var visits *atomic.Int32
+	w.onFarMachine(func() {
+		serveEcho("tcp", ":7000")
+		visits = countVisits(":7100")
+	})
+	serveDatagrams("127.0.0.53:53", answerDNS)
+	c, reach := newCluster(t, 2), "reach,tcp,far.test:7000"
 	c.launch()
-	c.visit("patient", reach, "await,"+c.File("no-agent"), "again", reach, "await,"+c.File("new-agent"), "again", "await,"+c.File("new-gateway"), reach)
-	c.visit("unlucky", reach, "await,"+c.File("new-gateway"), "again")
+	// A knock would give its look-up a second, in which the keeper leaves it 10 ms of CPU, and would say nothing if that ran out.
+	c.visit("patient", reach, "await,"+c.File("no-agent"), "again", reach, "burst,1,far.test:7100", reach, "await,"+c.File("new-agent"), "again",
+		"await,"+c.File("new-resolver"), reach)
 	c.hear("patient", "no-agent")
-	c.hear("unlucky", "new-gateway")
 	c.stop(syscall.SIGKILL)
 	c.Signal("no-agent")
+	linuxtest.Eventually(t, "it has looked up a name with no agent", func() bool { return visits.Load() > 0 })
 	c.launch()
 	c.Signal("new-agent")
-	c.hear("patient", "new-gateway")
-	gateways := sure(c.Scope.Parent.Child(c.Scope.Name + "-gateway").Processes())
-	if len(gateways) != 1 {
-		t.Fatalf("the gateways are %v", gateways)
+	c.hear("patient", "new-resolver")
+	resolvers := sure(c.Scope.NetworkGroup().Processes())
+	if len(resolvers) != 1 {
+		t.Fatalf("the resolvers are %v", resolvers)
 	}
-	c.awaitAcknowledgements(gateways[0])
-	sure(0, syscall.Kill(gateways[0], syscall.SIGKILL))
-	c.Signal("new-gateway")
-	c.hear("patient", "done")
-	c.expectEnd("patient", container.Exited, 0)
-	c.expectEnd("unlucky", container.NodeFault, 1)
+	c.signal(resolvers[0], syscall.SIGKILL)
+	linuxtest.Eventually(t, "there is another", func() bool {
+		return slices.ContainsFunc(sure(c.Scope.NetworkGroup().Processes()), func(pid int) bool { return pid != resolvers[0] })
+	})
+	c.Signal("new-resolver")
+	c.awaitSuccess("patient")
+}
+
+func TestATaskAsksTheNodesNameserverWhereverThatIs(t *testing.T) {
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	servers := []string{farV4, farLinkLocal, farV6}
+	w.sh("ip route add %s dev uplink; printf 'nameserver %%s\\n' %s >/etc/resolv.conf", farLinkLocal, strings.Join(servers, " "))
+	w.onFarMachine(func() {
+		serveEcho("tcp", ":53")
+		for _, server := range servers {
+			serveDatagrams(net.JoinHostPort(server, "53"), func(b []byte) []byte { return b })
+		}
+	})
+	c, steps := newCluster(t, 2), []string{"shut,tcp," + farLinkLocal + ":53"}
+	for _, standIn := range []string{"192.0.0.4:53", "192.0.0.5:53", "192.0.0.6:53"} {
+		steps = append(steps, "reach,udp,"+standIn, "reach,tcp,"+standIn)
+	}
+	c.launch()
+	c.finishes("asker", steps...)
 }
 
 func TestABareCommandCannotReadTheKubeconfigOrItsKeyEvenOnceTheyAreReplaced(t *testing.T) {

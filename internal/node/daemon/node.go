@@ -55,7 +55,8 @@ func (e SettingError) Unwrap() error { return e.error }
 type survey struct {
 	scope   linux.Scope
 	sources []linux.Source
-	probes  []*probe
+	probes  []*probe // Those of the rules.
+	prober  *prober
 	kubelet *kubelet.Source
 	units   *unitHooks
 }
@@ -75,7 +76,10 @@ func (s *Settings) survey(o Options, readOnly bool) (v survey, err error) {
 		return v, SettingError{err}
 	}
 	// The kubelet comes last, so that a rule can give some pods a probe or a request of their own.
-	v.sources, v.probes = append(slices.Concat(o.Sources, rules), v.kubelet), probes
+	v.probes, v.prober = probes, newProber()
+	for _, source := range append(slices.Concat(o.Sources, rules), v.kubelet) {
+		v.sources = append(v.sources, probed{source, v.prober})
+	}
 	return v, nil
 }
 
@@ -84,6 +88,7 @@ func (v *survey) follow(ctx context.Context, helpers *sync.WaitGroup) {
 	for _, p := range v.probes {
 		helpers.Go(func() { p.run(ctx) })
 	}
+	helpers.Go(func() { v.prober.run(ctx) })
 	helpers.Go(func() { v.kubelet.Run(ctx) })
 	helpers.Go(func() { v.units.run(ctx) })
 }
@@ -111,7 +116,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	if err := errors.Join(err, unreadable); err != nil {
 		return err
 	}
-	labels, err := s.joinKubelet(ctx, &cfg, &v)
+	labels, err := s.joinKubelet(ctx, &cfg, &v, o.Log)
 	if err != nil {
 		return err
 	}
@@ -144,7 +149,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		Logs: h, AwaitLog: h.AwaitLog, Inputs: h, Exec: execs.New(h.Execer()).Step,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
 		Boot: boot, Part: part, Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen, Revoked: revoked, Doubt: h.Doubt, Starting: h.Starting,
-		DeleteCheckpoints: deleteCheckpoints,
+		DeleteCheckpoints: deleteCheckpoints, Briefed: v.prober.brief,
 	})
 	if err != nil {
 		return err
@@ -227,8 +232,18 @@ func (s *Settings) nodeCredentials() (*pki.Credentials, error) {
 }
 
 func dialer(credentials *pki.Credentials, dial func(context.Context, string, string) (net.Conn, error)) func(context.Context, string) (net.Conn, error) {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	heeding := func(ctx context.Context, network, address string) (net.Conn, error) {
+		raw, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return wire.HeedDeferrals(ctx, raw), nil
+	}
 	return func(ctx context.Context, broker string) (net.Conn, error) {
-		conn, err := credentials.Dial(ctx, dial, broker, wire.ALPN)
+		conn, err := credentials.DialWith(ctx, heeding, broker, credentials.ResumingClientTLS(wire.Protocols()))
 		if err != nil {
 			return nil, err
 		}

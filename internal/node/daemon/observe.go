@@ -48,6 +48,7 @@ func Observe(ctx context.Context, s *Settings, o Options, traces string, out io.
 		}
 	}
 	go v.kubelet.Run(ctx)
+	go v.prober.run(ctx)
 	for _, p := range v.probes {
 		go p.run(ctx)
 	}
@@ -96,7 +97,7 @@ func (r *rehearsal) step(s *host.Sample) {
 	s.BatchCPU, s.BatchMemory = r.batchCPU, held.Memory
 	d := &r.decision
 	d.Evict = d.Evict[:0]
-	r.policy.Decide(s, r.containers, d)
+	r.policy.Decide(&planner.Inputs{Sample: s, Containers: r.containers}, d)
 	for _, e := range d.Evict {
 		r.kill(e)
 	}

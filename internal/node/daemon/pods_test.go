@@ -37,7 +37,7 @@ func (w *world) addPod() (visits *atomic.Int32) {
 
 // Network plugins enforce a pod's ingress policy on all but its own machine, so nothing of batch's may get to it at all.
 func TestBatchDoesNotPassForItsMachineAtThatMachinesPods(t *testing.T) {
-	w := onBothPaths(t)
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}

@@ -16,7 +16,6 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/proc"
 )
 
 func withPorts(steps ...string) *container.Spec {
@@ -48,7 +47,7 @@ func (w *world) echoFromFar(address string) {
 }
 
 func TestAPortIsReachedFromAnywhereOnceItsTaskListens(t *testing.T) {
-	w := onBothPaths(t)
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}
@@ -80,8 +79,8 @@ func TestAPortIsReachedFromAnywhereOnceItsTaskListens(t *testing.T) {
 	c.expectEnd("late", container.Exited, 0)
 }
 
-func TestAPortOutlivesItsAgentAndItsGateway(t *testing.T) {
-	w := onBothPaths(t)
+func TestAPortOutlivesItsAgent(t *testing.T) {
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}
@@ -90,26 +89,24 @@ func TestAPortOutlivesItsAgentAndItsGateway(t *testing.T) {
 	address := c.serveOnPort("server", nodeV4, "serve,echo", "await,"+c.File("exit"))
 	open := sure(w.dialFromFar(address, time.Minute))
 	c.hear("server", "called")
-	first := sure(proc.Open(c.gateways()[0]))
-	defer first.Close()
 	c.stop(syscall.SIGKILL)
 	w.echoFromFar(address)
 	c.launch()
 	sure(0, echoAll(open, 1<<20))
-	c.visit("neighbour", "stream,2,"+address) // It has another gateway.
+	c.visit("neighbour", "stream,2,"+address)
 	c.expectEnd("neighbour", container.Exited, 0)
+	if service, err := net.Listen("tcp", address); err == nil {
+		t.Error("a service could take the port: ", service.Close())
+	}
 
-	first.Signal(syscall.SIGKILL)
-	first.Wait()
-	linuxtest.Eventually(t, "the same port is open again", func() bool {
-		open, _ = w.dialFromFar(address, time.Minute)
-		return open != nil
-	})
-	sure(0, echoAll(open, 1<<20))
+	c.stop(syscall.SIGKILL)
+	serveEach(sure(net.Listen("tcp", address)), func(net.Conn) {}) // It takes the port's number, but not its calls.
+	c.launch()
+	w.echoFromFar(address)
 }
 
 func TestAPortOnOtherKindsOfNode(t *testing.T) {
-	w := onBothPaths(t)
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}
@@ -129,63 +126,13 @@ func TestAPortOnOtherKindsOfNode(t *testing.T) {
 	w.echoFromFar(c.serveOnPort("sharer", nodeV6, "serve,echo", "await,"+c.File("never")))
 }
 
-func TestAPortIsNeverFreeBetweenTwoGateways(t *testing.T) {
-	w := inOwnWorld(t)
-	if w == nil {
-		return
-	}
-	c := newCluster(t, 2)
-	c.launch()
-	address := c.serveOnPort("server", nodeV4, "serve,echo", "await,"+c.File("never"))
-	w.echoFromFar(address)
-	gateway := sure(proc.Open(c.gateways()[0]))
-	defer gateway.Close()
-	gateway.Signal(syscall.SIGKILL)
-	gateway.Wait()
-	if service, err := net.Listen("tcp", address); err == nil {
-		t.Error("a service could take the port: ", service.Close())
-	}
-	linuxtest.Eventually(t, "it is reached again", func() bool { return dialAndEcho(address, 1<<10) == nil })
-}
-
-func TestATaskWhosePortWasTakenHasItsNetworkAndThenThePortAgain(t *testing.T) {
-	w := inOwnWorld(t)
-	if w == nil {
-		return
-	}
-	w.onFarMachine(func() { serveEcho("tcp", ":7000") })
-	c := newCluster(t, 2)
-	c.launch()
-	address := c.serveOnPort("server", nodeV4, "serve,echo", "await,"+c.File("taken"), "reach,tcp,"+farV4+":7000", "await,"+c.File("never"))
-	gateway := sure(proc.Open(c.gateways()[0]))
-	defer gateway.Close()
-	c.stop(syscall.SIGKILL)
-	gateway.Signal(syscall.SIGKILL)
-	var service net.Listener
-	linuxtest.Eventually(t, "a service has the port", func() bool {
-		service, _ = net.Listen("tcp", address)
-		return service != nil
-	})
-	c.launch()
-	linuxtest.Eventually(t, "a new gateway has its other port", func() bool { // A call from before then is reset with the old ones.
-		return strings.Contains(string(sure(os.ReadFile("/proc/thread-self/net/unix"))), "@sublet/port/")
-	})
-	c.Signal("taken")
-	c.hear("server", "waiting for never")
-	_ = service.Close()
-	linuxtest.Eventually(t, "it is reached again", func() bool {
-		conn, err := w.dialFromFar(address, time.Minute) // A dial from the node can draw that very port, and hold it for a minute.
-		return err == nil && echoAll(conn, 1<<10) == nil
-	})
-}
-
 func TestAPortOnTheNodesOwnNetworkIsNoneThatACallCouldTake(t *testing.T) {
-	w := inWorlds(t, "host")
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}
 	w.sh("echo 32768 60999 >/proc/sys/net/ipv4/ip_local_port_range")
-	c := newCluster(t, 2)
+	c := newCluster(t, 2, "--network=host")
 	c.launch()
 	address := c.serveOnPort("server", nodeV4, "serve,echo", "await,"+c.File("never"))
 	if w.echoFromFar(address); netip.MustParseAddrPort(address).Port() <= 60999 {

@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -22,11 +23,12 @@ const (
 // A check that is still waiting counts at its age, so a service that has stalled shows at once.
 type probe struct {
 	url    string
-	target time.Duration
+	target time.Duration // That of its rule, if it has one.
 	check
 
 	mu      sync.Mutex
-	sentAt  mono.Time // Of the check under way, or zero.
+	inForce time.Duration // The target that was last asked about.
+	sentAt  mono.Time     // Of the check under way, or zero.
 	replies [probeSpan / probeEvery]reply
 	next    int
 }
@@ -38,6 +40,8 @@ type check struct {
 	timed func(context.Context) error
 	// exported asks the service. It returns zero if the service has answered nothing since the last call.
 	exported func(context.Context) (time.Duration, error)
+	// lags is as in [linux.Lagger]. It is nil if the check never does.
+	lags func() bool
 }
 
 type reply struct {
@@ -48,7 +52,7 @@ type reply struct {
 // newProbe takes an address that checkProbe has passed.
 func newProbe(address string, target time.Duration) *probe {
 	c, _ := parseCheck(address)
-	return &probe{url: address, target: target, check: c}
+	return &probe{url: address, target: target, inForce: target, check: c}
 }
 
 func checkProbe(address string) error {
@@ -79,10 +83,11 @@ func (p *probe) send(ctx context.Context) error {
 	sentAt := mono.Now()
 	p.mu.Lock()
 	p.sentAt = sentAt
+	target := p.inForce
 	p.mu.Unlock()
 	err := p.timed(ctx)
 	took := mono.Now().Sub(sentAt)
-	if err != nil && took <= p.target { // A quick failure is no sign of health.
+	if err != nil && took <= target { // A quick failure is no sign of health.
 		took = 0
 	}
 	p.record(took)
@@ -99,18 +104,25 @@ func (p *probe) record(latency time.Duration) {
 }
 
 // Latency implements [linux.Probe].
-func (p *probe) Latency(now mono.Time) (p99, target time.Duration) {
+func (p *probe) Latency(now mono.Time) (p99, target time.Duration) { return p.latencyAgainst(now, 0) }
+
+// Lags implements [linux.Lagger].
+func (p *probe) Lags() bool { return p.lags != nil && p.lags() }
+
+// latencyAgainst is Latency for a target that outranks the probe's own, unless it is zero.
+func (p *probe) latencyAgainst(now mono.Time, stated time.Duration) (p99, target time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.inForce = cmp.Or(stated, p.target)
 	for _, r := range p.replies {
 		if now.Sub(r.at) <= probeSpan {
 			p99 = max(p99, r.took)
 		}
 	}
-	if waited := now.Sub(p.sentAt); p.sentAt != 0 && (p99 > 0 || waited > p.target) {
+	if waited := now.Sub(p.sentAt); p.sentAt != 0 && (p99 > 0 || waited > p.inForce) {
 		p99 = max(p99, waited)
 	}
-	return p99, p.target
+	return p99, p.inForce
 }
 
 // onlyTarget is a service's goal, where nothing measures its latency.

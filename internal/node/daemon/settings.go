@@ -26,6 +26,7 @@ import (
 	"sublet.example/sublet/internal/node/network"
 	"sublet.example/sublet/internal/node/sandbox"
 	"sublet.example/sublet/internal/node/sandbox/seccomp"
+	"sublet.example/sublet/internal/node/scratch"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -39,6 +40,8 @@ type Settings struct {
 	Services    []Rule `group:"Services" placeholder:"RULE" help:"The services to protect, such as 'unit=web.service cpu=4 memory=8Gi' or 'cgroup=kubepods.slice/*/*'. Keys: unit or cgroup, cpu, memory, name, probe, target, hook, realtime. The first rule that matches stands."`
 	MemoryFloor Size   `group:"Services" default:"0" help:"Free memory below which the service scheduler evicts its own work. Sublet's reserve lies above it."`
 
+	Ushers linux.UsherSetting `group:"Services" default:"auto" enum:"auto,all,batch,off" help:"Whose waiting threads are brought to a core that can run them: all, batch or off. auto is the most that has been shown safe on such CPUs (default: ${default})."`
+
 	Kubernetes
 	bucket.Flags `group:"Containers"`
 
@@ -50,9 +53,11 @@ type Settings struct {
 	Containerd   string   `group:"Containers" placeholder:"SOCKET" help:"containerd's socket, usually /run/containerd/containerd.sock. Without it, images are refused."`
 	ImageDir     string   `group:"Containers" default:"/var/lib/containerd" placeholder:"DIR" help:"With --containerd or --lent-pods: containerd's root, whose disk must keep --disk-reserve free too (default: ${default})."`
 	Images       []string `group:"Containers" placeholder:"PATTERN" help:"The images that may run, by full name, such as registry.example/team/ or docker.io/library/alpine:*. With none, any may."`
-	Network      string   `group:"Containers" default:"private" enum:"private,tun,host" help:"private gives each container a network of its own, with a way out. tun does that without veth or nftables, and is slower. host shares the node's, with its ports and its loopback (default: ${default})."`
+	Network      string   `group:"Containers" default:"private" enum:"private,host" help:"private gives each container a network of its own, with a way out. host shares the node's, with its ports and its loopback (default: ${default})."`
+	Forwarding   bool     `group:"Containers" default:"true" negatable:"" help:"Have the node forward the packets of private networks, with NAT. Without it, the node's network is left as it is, and a container has only its own loopback."`
 	Pids         int      `group:"Containers" default:"4096" help:"The most processes and threads in one container (default: ${default})."`
 	Scratch      Size     `group:"Containers" default:"10Gi" help:"The most that one container may write to files, and to each stream that is kept whole (default: ${default})."`
+	ScratchDisk  Size     `group:"Containers" default:"0" help:"What all containers together may write to files, unless --state-dir has a file system to itself. It is set aside while there are any. 0 takes half of what the disk can spare, up to --scratch for each CPU, or up to --memory."`
 	LogSize      Size     `group:"Containers" default:"16Mi" help:"The most kept of each stream of a pod, or of a container with the label log=tail; the oldest half is dropped (default: ${default})."`
 	LogsKept     Size     `group:"Containers" default:"1Gi" help:"The most output kept of all ended containers (default: ${default})."`
 	DiskRate     Size     `group:"Containers" default:"32Mi" help:"What batch may read, and write, each second on each disk while services keep waiting for one; 0 for no limit (default: ${default})."`
@@ -99,6 +104,8 @@ func (s *Settings) Validate() error {
 		return fmt.Errorf("--pids must be from %d to %d", leastPIDs, mostPIDs)
 	case s.Scratch < Size(grant.MiB):
 		return errors.New("--scratch must be at least 1Mi")
+	case s.ScratchDisk != 0 && s.ScratchDisk < Size(16*grant.MiB):
+		return errors.New("--scratch-disk must be 0, or at least 16Mi")
 	case s.LogSize < Size(4*grant.KiB):
 		return errors.New("--log-size must be at least 4Ki")
 	case s.StateDir == "" || s.RunDir == "":
@@ -167,8 +174,10 @@ func (s *Settings) sources(scope linux.Scope, units *unitHooks) ([]linux.Source,
 // hostConfig resolves the names and paths in the settings. It changes nothing.
 func (s *Settings) hostConfig() (cfg linux.Config, err error) {
 	cfg.DiskReserve, cfg.DiskRate, cfg.ImageDir = grant.Bytes(s.DiskReserve), grant.Bytes(s.DiskRate), s.imageDir()
+	cfg.Ushers = s.Ushers
 	cfg.Containers = execdriver.Options{
 		PIDs: s.Pids, Scratch: grant.Bytes(s.Scratch), LogSize: grant.Bytes(s.LogSize), LogsKept: grant.Bytes(s.LogsKept),
+		Volume: scratch.Sizing{Exactly: grant.Bytes(s.ScratchDisk)},
 	}
 	paths := append([]string{s.StateDir, s.RunDir, s.Certs.Certs, s.Folder()}, kubeconfigFiles(s.Kubeconfig)...)
 	if s.Certs.Certs != "" {
@@ -190,7 +199,7 @@ func (s *Settings) hostConfig() (cfg linux.Config, err error) {
 	if cfg.Containers.Visible, err = s.visible(); err != nil {
 		return cfg, fmt.Errorf("--visible: %w", err)
 	}
-	private := &network.Private{Ports: network.NodePorts{Brokers: s.Brokers}, NoVeth: s.Network == "tun"}
+	private := &network.Private{Ports: network.NodePorts{Brokers: s.Brokers}, NoForwarding: !s.Forwarding || s.InPod}
 	if shared := (network.Host{Private: private}); s.Network == "host" {
 		cfg.Containers.NodeNetwork, cfg.Containers.Ports = shared, shared
 	} else {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -35,6 +33,16 @@ func stallDownload(address string) error {
 	return err
 }
 
+// resumeDownloads reads more of each than its own buffer held.
+func resumeDownloads() (err error) {
+	for conn := range unread.Range {
+		if _, err = io.CopyN(io.Discard, conn.(net.Conn), 512<<10); err != nil {
+			break
+		}
+	}
+	return err
+}
+
 // serveStalls returns the count of the downloads that have stalled.
 func (w *world) serveStalls(t *testing.T) *atomic.Int32 {
 	stalled, plenty := new(atomic.Int32), make([]byte, 1<<20)
@@ -54,81 +62,26 @@ func (w *world) serveStalls(t *testing.T) *atomic.Int32 {
 	return stalled
 }
 
-// stall returns a node with a container that has stopped reading so many downloads, and has then taken some further steps.
-func (w *world) stall(t *testing.T, connections int32, steps ...string) *cluster {
-	stalled := w.serveStalls(t)
+func TestContainersThatLeaveManyDownloadsUnreadKeepThemAndHinderNobody(t *testing.T) {
+	skipIfEmulated(t)
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	const each = 100
+	stalled, hoarders := w.serveStalls(t), []container.ID{"first", "second", "third"}
 	c := newClusterOn(t, linuxtest.NewNodeOf(t, 2, 3*grant.GiB))
 	c.launch()
-	c.start("hoarder", &container.Spec{
-		Command: slices.Concat([]string{linuxtest.Program("visitor"), fmt.Sprintf("stall,%d,%s:7000", connections, farV4)}, steps, []string{"await," + c.File("enough")}),
-		Request: grant.Resources{CPU: grant.Core, Memory: grant.GiB},
-	})
-	linuxtest.Patiently(t, "all have stalled", func() bool { return stalled.Load() == connections || len(c.ended()) > 0 })
-	c.hear("hoarder", "waiting")
-	return c
-}
-
-func TestAContainerThatHasUsedUpItsBuffersStillSendsAndReceives(t *testing.T) {
-	skipIfEmulated(t)
-	w := onBothPaths(t)
-	if w == nil {
-		return
-	}
-	resume, outcome := w.serveSlowly(":7002")
-	close(resume)
-	c := w.stall(t, 100, "redial,20,"+farV4+":7001", "upload,tcp,"+farV4+":7002")
-	c.Signal("enough")
-	c.expectEnd("hoarder", container.Exited, 0)
-	if err := <-outcome; err != nil {
-		t.Error(err)
-	}
-}
-
-func TestOneContainersStalledConnectionsLeaveHalfOfTheGatewayToOthers(t *testing.T) {
-	if os.Getenv("SUBLET_TEST_STALLS") == "" {
-		t.Skip("it takes 500 MiB of the machine's TCP memory, which the tests beside it need; set SUBLET_TEST_STALLS to run it")
-	}
-	w := onBothPaths(t)
-	if w == nil {
-		return
-	}
-	c := w.stall(t, 1000)
-	meter := sure(c.Scope.Parent.Child(c.Scope.Name + "-gateway").Meter())
-	defer meter.Close()
-	usage := sure(meter.Memory())
-	t.Logf("the gateway holds %v, of which %v in sockets", usage.Used, usage.Sockets)
-	if usage.Used > 256*grant.MiB {
-		t.Error("that is over half of what it may")
-	}
-	c.finishes("other", "redial,100,"+farV4+":7001")
-}
-
-func TestSeveralContainersStalledConnectionsLeaveTheGatewayToOthers(t *testing.T) {
-	if os.Getenv("SUBLET_TEST_STALLS") == "" {
-		t.Skip("it takes 700 MiB of the machine's TCP memory, which the tests beside it need; set SUBLET_TEST_STALLS to run it")
-	}
-	w := onBothPaths(t)
-	if w == nil {
-		return
-	}
-	w.serveStalls(t)
-	c := newClusterOn(t, linuxtest.NewNodeOf(t, 2, 8*grant.GiB))
-	c.launch()
-	for _, id := range []container.ID{"first", "second", "third"} {
+	for _, id := range hoarders {
 		c.start(id, &container.Spec{
-			Command: []string{linuxtest.Program("visitor"), "stall,1000," + farV4 + ":7000", "await," + c.File("enough")},
-			Request: grant.Resources{CPU: grant.Core / 4, Memory: grant.GiB},
+			Command: []string{linuxtest.Program("visitor"), fmt.Sprintf("stall,%d,%s:7000", each, farV4), "await," + c.File("enough"), "resume", "redial,20," + farV4 + ":7001"},
+			Request: grant.Resources{CPU: grant.Core / 4, Memory: grant.GiB / 2},
 		})
-		c.hear(id, "waiting")
 	}
-	meter := sure(c.Scope.Parent.Child(c.Scope.Name + "-gateway").Meter())
-	defer meter.Close()
-	usage := sure(meter.Memory())
-	t.Logf("the gateway holds %v, of which %v in sockets", usage.Used, usage.Sockets)
-	if usage.Used > 400*grant.MiB || usage.Sockets > 240*grant.MiB {
-		t.Error("that leaves too little")
-	}
+	linuxtest.Patiently(t, "all have stalled", func() bool { return int(stalled.Load()) == each*len(hoarders) || len(c.ended()) > 0 })
 	c.finishes("other", "redial,100,"+farV4+":7001")
 	c.Signal("enough")
-	c.expectEnd("third", container.Exited, 0)
+	for _, id := range hoarders {
+		c.awaitSuccess(id)
+	}
 }

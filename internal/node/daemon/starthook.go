@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"sublet.example/sublet/internal/node/kubelet"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/status"
 )
@@ -30,7 +29,7 @@ const (
 
 // startHook returns the rule's [linux.Rule.Hooked] and [linux.Rule.Fix].
 func (r *Rule) startHook(units *unitHooks) (hooked func() bool, fix string) {
-	if r.hook || kubelet.HoldsPods(r.Cgroup) { // The kubelet's source answers for pods.
+	if r.hook || linux.HoldsPods(r.Cgroup) { // The kubelet's source answers for pods.
 		return func() bool { return true }, ""
 	}
 	unit := path.Base(r.Pattern())

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -56,26 +55,8 @@ func TestACheckpointNeverGoesBackBetweenTheLastReleasesNodesAndNewOnes(t *testin
 	finish(old, "c", "ab")
 	start(upgraded, "d")
 	finish(upgraded, "d", "abc")
-
-	if os.Getenv("TEST_RELEASE_VERSION") != "0.3.0" { // A later release reads today's saves.
-		start(old, "e")
-		finish(old, "e", "abcd")
-		start(upgraded, "f")
-		finish(upgraded, "f", "abcde")
-		return
-	}
-	start(old, "refused")
-	for began := time.Now(); time.Since(began) < time.Minute && !old.hasEnded("refused"); { // It tries for that long, and the wait below is no longer.
-		time.Sleep(time.Second)
-	}
-	if end := old.end("refused"); !end.Reason.Disrupted() || !strings.Contains(end.Detail, "0.4.0 or later") {
-		t.Errorf("on an older node it then ended as %+v", end)
-	}
-	start(upgraded, "e")
-	finish(upgraded, "e", "abcd")
-}
-
-func (c *cluster) hasEnded(id container.ID) (ended bool) {
-	c.with(func() { ended = len(c.ends[id]) > 0 })
-	return ended
+	start(old, "e")
+	finish(old, "e", "abcd")
+	start(upgraded, "f")
+	finish(upgraded, "f", "abcde")
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -46,19 +47,32 @@ func (c *cluster) use(programs string) {
 
 // BenchmarkSurge is the hardest case of the first promise, with the agent as it ships. A service jumps from 45% of all
 // the cores to 95%, and its requests fault in 2 GiB for each, which batch holds. In a rollout the service is new, and
-// starts at that load. In a frozen run the keeper must do it all. Run it as root on a quiet machine, with -benchtime=1x and a -count.
+// starts at that load. In a frozen run the keeper must do it all. The ushers work wherever they do by default, unless they are stopped
+// or killed as the surge begins. A cpusurge takes no memory, so batch lives on through it.
+// Run it as root on a quiet machine, with -benchtime=1x and a -count.
 func BenchmarkSurge(b *testing.B) {
 	programs := shipped(b)
 	for _, pages := range []string{"surge", "hugesurge"} {
 		for _, batch := range []string{"none", "huge", "small", "mixed", "cache"} {
 			for _, how := range []string{"", "rollout-", "frozen-"} {
-				b.Run(how+pages+"/batch="+batch, func(b *testing.B) { surge(b, programs, pages, batch, how) })
+				b.Run(how+pages+"/batch="+batch, func(b *testing.B) { surge(b, programs, pages, batch, how, nil) })
+			}
+		}
+	}
+	for _, how := range []string{"", "frozen-"} {
+		for _, ushers := range []struct {
+			are    string
+			signal syscall.Signal
+		}{{"working", 0}, {"frozen", syscall.SIGSTOP}, {"killed", syscall.SIGKILL}} {
+			for _, pages := range []string{"surge", "cpusurge"} {
+				b.Run(how+pages+"/ushers="+ushers.are, func(b *testing.B) { surge(b, programs, pages, "huge", how, &ushers.signal) })
 			}
 		}
 	}
 }
 
-func surge(b *testing.B, programs, pages, batch, how string) {
+// surge needs ushers that move all threads if it has a signal for them.
+func surge(b *testing.B, programs, pages, batch, how string, toUshers *syscall.Signal) {
 	rollout := how == "rollout-"
 	const task, overhead, warmUp, watch = 2 * grant.GiB, 64 * grant.MiB, 10 * time.Second, 8 * time.Second
 	cores := runtime.NumCPU()
@@ -71,18 +85,17 @@ func surge(b *testing.B, programs, pages, batch, how string) {
 	if batch == "small" || batch == "none" {
 		release = backPages(b, taken)
 	}
-	c.use(programs)
-	c.launch()
-	agents := c.Scope.Parent.Child("agent") // They compete for the CPUs with everything else.
-	for _, pid := range []int{c.agent.Process.Pid, c.keeper(0)} {
-		if agents.Make() != nil || agents.Add(pid) != nil {
-			b.Fatal("could not move the agent")
-		}
+	if c.use(programs); toUshers != nil {
+		linuxtest.NeedUshers(b)
+		c.command = append(c.command, "--ushers=all")
 	}
-	b.Cleanup(func() { c.stop(syscall.SIGKILL); _ = control.Destroy(agents, agents) })
+	c.launchInNode()
 	load := func(share float64) string { return fmt.Sprint("serve=", share*float64(cores)) }
 	steps := []string{
 		"await=" + c.File("surge"), "latency", load(0.95), fmt.Sprint(pages, "=", int64(request-2*overhead)), "await=" + c.File("done"), "latency",
+	}
+	if pages == "cpusurge" {
+		steps = slices.DeleteFunc(steps, func(step string) bool { return strings.HasPrefix(step, pages) })
 	}
 	var web *linuxtest.Service
 	if !rollout {
@@ -106,10 +119,16 @@ func surge(b *testing.B, programs, pages, batch, how string) {
 		web = c.Service("web", steps...)
 		_ = web.Group.SetWeight(grant.MilliCPU(cores) * grant.Core)
 	}
+	var ushers int
+	if toUshers != nil {
+		ushers = c.ushers(0)
+	}
 	if how == "frozen-" {
 		c.signal(c.agent.Process.Pid, syscall.SIGSTOP)
 	}
-	release()
+	if release(); toUshers != nil {
+		c.signal(ushers, *toUshers)
+	}
 	c.Signal("surge")
 	web.Heard()
 	stolen := mostStolen(b, c.Scope.Parent, watch)
@@ -132,6 +151,22 @@ func surge(b *testing.B, programs, pages, batch, how string) {
 		"grown-ms": grown, "stolen-cores": stolen, "early-kills": float64(before), "kernel-kills": ooms,
 	} {
 		b.ReportMetric(value, unit)
+	}
+}
+
+// launchInNode has the agent, its keeper and its ushers compete for the CPUs with everything else.
+func (c *cluster) launchInNode() {
+	c.launch()
+	agents := c.Scope.Parent.Child("agent")
+	for _, pid := range []int{c.agent.Process.Pid, c.keeper(0)} {
+		if agents.Make() != nil || agents.Add(pid) != nil {
+			c.t.Fatal("could not move the agent")
+		}
+	}
+	c.t.Cleanup(func() { c.stop(syscall.SIGKILL); _ = control.Destroy(agents, agents) })
+	if outside := c.anyUshers(); outside != 0 { // The next ones start where the agent now is.
+		c.signal(outside, syscall.SIGKILL)
+		c.ushers(outside)
 	}
 }
 

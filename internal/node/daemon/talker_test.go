@@ -7,17 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
-	"slices"
 	"strconv"
-	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
 )
@@ -51,6 +48,8 @@ func talk(verb, argument, address string) error {
 		})
 	case "stall":
 		return times(count, 8, func() error { return stallDownload(address) })
+	case "resume":
+		return resumeDownloads()
 	case "abandon":
 		return times(count, 50, func() error {
 			_, err := net.DialTimeout("tcp", address, 50*time.Millisecond)
@@ -58,17 +57,15 @@ func talk(verb, argument, address string) error {
 		})
 	case "redial": // A connection for each record. It closes first, so TIME_WAIT is on its side.
 		return times(count, 4, func() error { return dialAndEcho(address, 10) })
-	case "drum": // A call every other millisecond, until one gets through.
-		var all errgroup.Group
-		var through atomic.Bool
-		for ; !through.Load() && count > 0; count-- {
-			all.Go(func() error {
-				defer through.Store(true)
-				return dialAndEcho(address, 10)
-			})
-			time.Sleep(2 * time.Millisecond)
-		}
-		return all.Wait()
+	case "fetch": // The server closes first, so TIME_WAIT is on its side.
+		return times(count, 1, func() error {
+			conn := sure(net.Dial("tcp", address)).(*net.TCPConn)
+			defer conn.Close()
+			var info *unix.TCPInfo
+			sure(0, sure(conn.SyscallConn()).Control(func(fd uintptr) { info = sure(unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)) }))
+			sure(io.Copy(io.Discard, conn))
+			return unless(info.Total_retrans == 0, "the server did not take its first SYN")
+		})
 	case "stuff": // It closes the connection once that has taken nothing for a second.
 		conn, err := net.Dial("tcp", address)
 		if err != nil {
@@ -95,10 +92,25 @@ func talk(verb, argument, address string) error {
 			_, err = io.Copy(io.Discard, conn)
 			return unless(err != nil, "a download that was cut looked whole")
 		})
-	case "devices":
-		devices := sure(sure(procfs.Self()).NetDev())
-		maps.DeleteFunc(devices, func(_ string, counts procfs.NetDevLine) bool { return counts.RxPackets == 0 })
-		fmt.Println("packets came by", slices.Sorted(maps.Keys(devices)))
+	case "dead":
+		return times(count, 1, func() error { return uploadToTheDead(address) })
+	case "burst":
+		conn := sure(net.Dial("udp", address))
+		for range count {
+			sure(conn.Write(make([]byte, 1000)))
+		}
+	case "flood": // Each from a port of its own.
+		for range count {
+			conn := sure(net.Dial("udp", address))
+			_, _ = conn.Write([]byte{0})
+			_ = conn.Close()
+		}
+	case "forge":
+		return sendFrom(argument, address)
+	case "named": // The file has the address.
+		return dialAndEcho(string(sure(os.ReadFile(argument))), 1<<10)
+	case "address":
+		fmt.Println("its address is", sure(net.LookupHost(sure(os.Hostname())))[0])
 	case "take":
 		return take(argument, address)
 	case "measure":

@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -24,7 +23,7 @@ import (
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
-var speedRuns = flag.Int("speed-runs", 0, "measure each network path beside the node's own so many times")
+var speedRuns = flag.Int("speed-runs", 0, "measure a container's network beside the node's own so many times")
 
 // measure prints Gbit/s up or down, or the microseconds of a round trip or of a connection.
 func measure(what, address string) error {
@@ -70,11 +69,11 @@ func (c *cluster) keepOffNode() {
 }
 
 // It is a test, and no benchmark, because only a test can run again in a world of its own.
-func TestTheSpeedOfEachPath(t *testing.T) {
+func TestTheSpeedOfAContainersNetwork(t *testing.T) {
 	if *speedRuns == 0 {
 		t.Skip("it only measures: give -speed-runs, and four idle cores")
 	}
-	w := onBothPaths(t)
+	w := inOwnWorld(t)
 	if w == nil {
 		return
 	}
@@ -92,13 +91,10 @@ func TestTheSpeedOfEachPath(t *testing.T) {
 		}
 	})
 	c.launch()
-	c.visit("keeps-the-gateway", "await,"+c.File("never"))
-	c.hear("keeps-the-gateway", "waiting")
-	gateway := sure(procfs.NewProc(c.gateways()[0]))
 	figure := func(said string) float64 { return sure(strconv.ParseFloat(strings.Fields(said)[0], 64)) }
 	compare := func(link, what string) {
 		var node, batch []float64
-		command, before := []string{linuxtest.Program("visitor"), "measure," + what + "," + farV4 + ports[what]}, sure(gateway.Stat()).CPUTime()
+		command := []string{linuxtest.Program("visitor"), "measure," + what + "," + farV4 + ports[what]}
 		for range *speedRuns {
 			node = append(node, figure(string(sure(exec.Command(command[0], command[1]).Output()))))
 			started++
@@ -109,8 +105,7 @@ func TestTheSpeedOfEachPath(t *testing.T) {
 		}
 		slices.Sort(node)
 		slices.Sort(batch)
-		t.Logf("%s, %s: %.2f of the node's; %v against %v; the gateway took %.2f cores", link, what, batch[len(batch)/2]/node[len(node)/2], batch, node,
-			(sure(gateway.Stat()).CPUTime()-before)/2/float64(*speedRuns))
+		t.Logf("%s, %s: %.2f of the node's; %v against %v", link, what, batch[len(batch)/2]/node[len(node)/2], batch, node)
 	}
 	for _, control := range []string{"bbr", "cubic"} {
 		w.sh("ip route replace %s dev uplink congctl %s", farV4, control)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 // Arg makes the launcher's program a padded decoy. The bytes follow it.
@@ -41,7 +42,7 @@ func pad(size int) error {
 		return err
 	}
 	room, err := unix.Mmap(-1, 0, size+piece+hugePage, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
-	if err := cmp.Or(err, unix.Fallocate(file, 0, 0, int64(piece))); err != nil {
+	if err := cmp.Or(err, proc.Fallocate(file, int64(piece))); err != nil {
 		return err
 	}
 	room = room[-uintptr(unsafe.Pointer(&room[0]))%uintptr(hugePage):]

@@ -56,7 +56,7 @@ func TestSmallFilesCountAtWhatTheyCostToDelete(t *testing.T) {
 		m := newMachine(size(32, 128), size(8, 32))
 		m.add(size(1, 2), 2*grant.GiB, 0)
 		if m.containers[0].Inodes = inodes; m.run(1) > 0 != killed {
-			t.Errorf("with %v of inodes, it is taken to cost %.2f s", inodes, m.All.Longest)
+			t.Errorf("with %v of inodes, it is taken to cost %.2f s", inodes, m.Node.All.Longest)
 		}
 	}
 }

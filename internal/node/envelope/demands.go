@@ -6,150 +6,168 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/headroom"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/reclaim"
+	"sublet.example/sublet/internal/node/unit"
 )
 
-// inSight is how far ahead deadlines are planned for: the batches that empty a node, and a wait for a slowdown to end.
-const inSight = (reclaim.MostBatches + 2) * EvictionInterval
-
-// demands returns what every rule needs back from batch.
-func (p *plan) demands() []reclaim.Demand {
-	all := p.Needs(nil)
-	all = p.forBounds(all)
-	all = p.forPlanner(all)
-	all = p.forStarvation(all)
-	all = p.forPatience(all)
-	all = p.forOverdraft(all)
-	return p.forLease(all)
+// demands returns what every rule needs back from batch, given the excesses and the planner's orders.
+func (v *view) demands(excesses []reclaim.Demand, asked *Orders) []reclaim.Demand {
+	all := append(v.node.Needs(nil), excesses...)
+	all = v.forPlanner(all, asked.Evict)
+	all = v.forStarvation(all, asked.Blame())
+	all = v.forPatience(all, asked.Blame())
+	all = v.forOverdraft(all, asked.Blame())
+	all = v.forOperator(all)
+	return v.node.ForTimetable(all, v.timetable)
 }
 
-// slightExcess is the share of the budget up to which batch gets a moment to come back within it. The budget leaves that much of Restore.
-const slightExcess = 1.1
-
-// forBounds restores the tolerance. That is for the next race, so to restore it during one would only add to its cost.
-// Nor is it known at a first reading, which can't tell whether the services sleep.
-func (p *plan) forBounds(all []reclaim.Demand) []reclaim.Demand {
-	catchingUp := p.breaker.debt > 0 || (p.breaker.disturbance.open(p.now) || p.now.Sub(p.killedAt) < EvictionInterval) && p.hurts(1)
-	if !p.Holding && (p.Load.Span == 0 || p.Racing || p.last.Hurry || catchingUp) {
-		return all
+// excesses returns the demands that bring batch back within the services' tolerance, and notes when there were none.
+// That tolerance is for the next surge, so to restore it during one would only add to its cost.
+func (e *Envelope) excesses(v *view) []reclaim.Demand {
+	blocked := v.memory.StartBlocked
+	mayBeAsleep := !v.load.Known() // A first reading can't tell which tolerance applies.
+	inASurge := v.node.RunningOut || v.past.boosted
+	latelyHurt := v.inViolation() || v.now.Sub(v.past.killedAt) < reclaim.EvictionInterval
+	catchingUp := v.breaker.backlog > 0 || latelyHurt && v.violates(1)
+	if !blocked && (mayBeAsleep || inASurge || catchingUp) {
+		return nil
 	}
-	more := p.Excesses(all, p.Idle)
-	if len(more) == len(all) || p.withinAt == 0 {
-		p.withinAt = p.now
+	excesses := v.node.Excesses(nil)
+	if len(excesses) == 0 || e.past.withinAt == 0 {
+		e.past.withinAt = v.now
 	}
-	if !p.Holding && p.now.Sub(p.withinAt) < EvictionInterval && p.atRisk < slightExcess*p.Budget && p.BearsEach(p.All) && !p.surges.wary(p.now) {
-		return all // An exit or a collapse may well mend it.
+	slight := v.atRisk < slightExcess*v.tolerance.Budget && v.tolerance.BearsEach(v.node.All)
+	mayMendItself := slight && v.now.Sub(e.past.withinAt) < reclaim.EvictionInterval && !v.surges.wary(v.now) // An exit or a collapse may do that.
+	if !blocked && mayMendItself {
+		return nil
 	}
-	return more
+	return excesses
 }
 
-// forPlanner turns the planner's evictions into demands. They are dropped while services are recovering, or other kills are due.
-func (p *plan) forPlanner(all []reclaim.Demand) []reclaim.Demand {
-	recovering := p.breaker.disturbance.open(p.now) || p.now.Sub(max(p.tookOverAt, p.killedAt)) < reclaim.CatchUp+calm
-	// With under half of its reserve free, a node counts as racing even once nothing grows. Only the planner's kills end that.
-	urgent := p.Holding || p.Racing && (recovering || p.Grown(EvictionInterval) > max(0, p.Free))
-	if p.breaker.open(p.now) || urgent || recovering && p.hurts(1) {
+// forPlanner turns the planner's evictions into demands. They are dropped while the services are recovering, or other kills are due.
+func (v *view) forPlanner(all []reclaim.Demand, asked []Eviction) []reclaim.Demand {
+	recovering := v.inViolation() || v.sinceKills() < reclaim.CatchUp+reclaim.Calm
+	// With under half of its reserve free, a node counts as running out even once nothing grows. Only the planner's kills end that.
+	stillGrowing := v.memory.Grown(reclaim.EvictionInterval) > max(0, v.memory.Free)
+	otherKillsAreDue := v.memory.StartBlocked || v.node.RunningOut && (recovering || stillGrowing)
+	wouldProlong := recovering && v.violates(1)
+	if v.breaker.tripped(v.now) || otherKillsAreDue || wouldProlong {
 		return all
 	}
-	for _, e := range p.orders.Evict {
+	// When memory is about to run out, the containers that fit in unrequested memory are skipped. The budget does not cover killing them.
+	skipSpared := v.memory.RunsOutWithin(reclaim.EvictionInterval)
+	for _, e := range asked {
 		d := reclaim.Demand{Size: only(e.ID), Within: reclaim.Soon, Notice: e.Within, Why: func() container.End { return e.Why }}
-		if p.Grown(EvictionInterval) > p.Free { // A race is near, and its budget leaves out those that it spares.
-			d.Only = p.Exposed
+		if skipSpared {
+			d.Only = v.node.Exposed
 		}
 		all = append(all, d)
 	}
 	return all
 }
 
-// forStarvation demands each container that has been short of CPU for too long.
-func (p *plan) forStarvation(all []reclaim.Demand) []reclaim.Demand {
-	ahead := time.Duration(0) // Unless one batch could not take them all, or a slowdown may make them early, only those that are due matter.
-	if p.Cost > p.perBatch() {
+// forStarvation demands each container that has been short of CPU for too long, or soon will have been.
+func (v *view) forStarvation(all []reclaim.Demand, blame string) []reclaim.Demand {
+	needsSeveralBatches := v.node.Cost > v.perBatch()
+	mayHaveToGoEarly := v.node.Cost+v.atRisk > v.tolerance.Budget || v.inViolation() || v.memory.StartBlocked || len(all) > 0
+	var ahead time.Duration // In other cases, only the containers that are due matter.
+	if needsSeveralBatches {
 		ahead = inSight
-	} else if p.Cost+p.atRisk > p.Budget || p.breaker.disturbance.open(p.now) || p.Holding || len(all) > 0 {
-		ahead = 2 * EvictionInterval
+	} else if mayHaveToGoEarly {
+		ahead = 2 * reclaim.EvictionInterval
 	}
-	for i := range p.containers {
-		k := &p.containers[i]
-		if within := p.cpuDeadline(p.now, k); within < ahead && k.Phase < host.Dying {
-			all = append(all, p.forStarved(k, within))
+	for i := range v.containers {
+		k := &v.containers[i]
+		if within := v.cpuDeadline(k); within < ahead && k.Phase < host.Dying {
+			all = append(all, v.forStarved(k, within, blame))
 		}
 	}
 	return all
 }
 
-func (p *plan) forStarved(k *host.Container, within time.Duration) reclaim.Demand {
-	return reclaim.Demand{Size: only(k.ID), Within: within, Notice: p.noticeDue(k), Why: func() container.End { return p.forCPU(p.starvedFinding(k)) }}
+func (v *view) forStarved(k *host.Container, within time.Duration, blame string) reclaim.Demand {
+	return reclaim.Demand{Size: only(k.ID), Within: within, Notice: v.noticeDue(k), Why: func() container.End {
+		return v.whyCPU(v.starvedFinding(k) + blame)
+	}}
 }
 
 // forPatience lets containers whose patience will end together go a little early, one at a time. The services are busy then, and
 // would feel them all at once.
-func (p *plan) forPatience(all []reclaim.Demand) []reclaim.Demand {
-	const horizon = 20 * time.Second
-	if !p.sharing.Overcommits() || p.Urgent() || p.breaker.disturbance.open(p.now) || p.victims(nil).Count > 0 {
+func (v *view) forPatience(all []reclaim.Demand, blame string) []reclaim.Demand {
+	if !v.sharing.Overcommits() || v.node.Urgent() || v.inViolation() || v.dyingWith(nil).batch.Count > 0 {
 		return all
 	}
 	var first *host.Container
-	var count float64
-	var inTurn time.Duration
-	soonest := horizon
-	for i := range p.containers {
-		k := &p.containers[i]
-		turn := func() time.Duration { return duration(reclaim.PagesOf(k).Cost()/p.idlePace()) + 2*host.Step }
-		if p.outOfPatience(k) && p.now.Sub(k.Since) < turn() { // Notices are as far apart as the kills must be.
+	var count int
+	var inTurn time.Duration // They would take so long to go one after another.
+	soonest := staggerWithin
+	turn := func(k *host.Container) time.Duration {
+		return reclaim.PagesOf(k).Cost().On(v.idlePace(v.breaker.idle)) + 2*host.Step
+	}
+	for i := range v.containers {
+		k := &v.containers[i]
+		justWarned := v.outOfPatience(k) && v.now.Sub(k.Since) < turn(k) // Notices must be as far apart as the kills.
+		if justWarned {
 			return all
 		}
-		if within := p.cpuDeadline(p.now, k); within < horizon && k.Phase < host.Dying && !warnedForCPU(k) {
-			count, inTurn = count+1, inTurn+turn()
+		if within := v.cpuDeadline(k); within < staggerWithin && k.Phase < host.Dying && !warnedForCPU(k) {
+			count, inTurn = count+1, inTurn+turn(k)
 			if within < soonest {
 				first, soonest = k, within
 			}
 		}
 	}
-	if count < 2 || soonest > inTurn+EvictionInterval || !p.hurts(count) || p.hurts(1) && p.Load.Usual < 1+p.Load.Spare {
+	timeToBegin := count >= 2 && soonest <= inTurn+reclaim.EvictionInterval
+	evenOneHurts := v.violates(1) && v.load.Usual < 1+v.load.Needs.Spare
+	if !timeToBegin || !v.violates(unit.Cores(count)) || evenOneHurts {
 		return all
 	}
-	return append(all, p.forStarved(first, reclaim.Soon))
+	return append(all, v.forStarved(first, reclaim.Soon, blame))
 }
 
-// forOverdraft brings the containers' requests within three times the idle cores, in a pool that does not overcommit.
-func (p *plan) forOverdraft(all []reclaim.Demand) []reclaim.Demand {
-	if p.Load.Span == 0 { // Nothing has been read since a gap.
-		return all
-	}
-	most := milli(3 * p.Load.SurelyIdle())
-	if p.sharing.Overcommits() || max(reclaim.Allocated(p.containers).CPU, milli(p.offers.offered)) <= most && p.breaker.debt == 0 {
-		p.borneAt = p.now
-	}
-	d := reclaim.Demand{Size: requestedCPU, Keep: grant.Resources{CPU: most * 5 / 6}, Within: mostOverdrawn - p.now.Sub(p.borneAt)}
-	if d.Within > inSight {
-		return all
-	}
-	d.Why = func() container.End { return p.forCPU("had long left under a third of batch's requests") }
-	return append(all, d)
+// mostRequested returns the CPU that containers may request for good, in a pool that does not overcommit.
+func mostRequested(l *headroom.Load) grant.MilliCPU {
+	return (overdraftFactor * l.SurelyIdle()).Milli()
 }
 
-// forLease brings batch down to what one batch of kills can free, while all of it may soon have to go.
-func (p *plan) forLease(all []reclaim.Demand) []reclaim.Demand {
-	most := p.bearable()
-	if p.orders.Deadline == Expiring { // There would be no time to wait out a rise in the load.
-		most = p.Budget
+// noteOverdraft notes when the containers' requests, and the offer, were last within that.
+func (e *Envelope) noteOverdraft(in *Inputs) {
+	within := max(reclaim.Allocated(in.Containers).CPU, e.offers.offered.Milli()) <= mostRequested(&e.Load) && e.breaker.backlog == 0
+	if e.Load.Known() && (in.Sharing.Overcommits() || within) {
+		e.past.borneAt = in.Sample.At
 	}
-	if p.orders.Deadline == Renewed || p.Cost <= most {
+}
+
+// forOverdraft brings the requests back within that, before they have been too large for a minute.
+func (v *view) forOverdraft(all []reclaim.Demand, blame string) []reclaim.Demand {
+	within := mostOverdrawn - v.now.Sub(v.past.borneAt)
+	if !v.load.Known() || within > inSight {
 		return all
 	}
-	return append(all, p.ForEmptying(growUpTo*most))
+	return append(all, reclaim.Demand{
+		Size: requestedCPU, Keep: grant.Resources{CPU: mostRequested(v.load) * 5 / 6}, Within: within,
+		Why: func() container.End { return v.whyCPU("had long left under a third of batch's requests" + blame) },
+	})
+}
+
+// forOperator brings batch down to what one batch of kills can free, while an operator's deadline may take all of it.
+func (v *view) forOperator(all []reclaim.Demand) []reclaim.Demand {
+	if v.deadline == Renewed || v.timetable.Begun() || v.node.Cost <= v.bearable() {
+		return all
+	}
+	return append(all, v.node.ForEmptying(reclaim.FillShare*v.bearable()))
 }
 
 // forNotices demands the containers that the agent is about to kill: those that have had notice, and all if the lease is about to fade.
-func (p *plan) forNotices() []reclaim.Demand {
+func (v *view) forNotices() []reclaim.Demand {
 	const readings = "the services had no core to spare, so every kill that was near was made at once"
 	all := []reclaim.Demand{{
-		Size: reclaim.Request.If(p.doomed), // Its first reason stands.
+		Size: reclaim.Request.If(v.terminating), // The agent keeps the reason of the notice.
 		Why:  func() container.End { return container.End{Reason: container.ReclaimedCPU, Detail: readings} },
 	}}
-	if p.orders.Deadline == Expiring {
+	if v.deadline == Expiring {
 		all = append(all, reclaim.Demand{Size: reclaim.Request, Why: func() container.End {
 			return container.End{Reason: container.LeaseExpired, Detail: "the node's grant was not being renewed; " + readings}
 		}})
@@ -157,8 +175,8 @@ func (p *plan) forNotices() []reclaim.Demand {
 	return all
 }
 
-func (p *plan) forCPU(finding string) container.End {
-	detail := fmt.Sprintf("services used %.1f of %.0f cores, and %s%s", p.Load.Used, p.Load.Capacity, finding, p.orders.Blame())
+func (v *view) whyCPU(finding string) container.End {
+	detail := fmt.Sprintf("services used %.1f of %.0f cores, and %s", v.load.Used, v.load.Capacity, finding)
 	return container.End{Reason: container.ReclaimedCPU, Detail: detail}
 }
 

@@ -11,6 +11,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/reclaim"
+	"sublet.example/sublet/internal/node/unit"
 	"sublet.example/sublet/mono"
 )
 
@@ -42,6 +43,8 @@ func (m *machine) add(request grant.Resources, held, huge grant.Bytes) {
 	m.containers = append(m.containers, host.Container{ID: id, Request: request, Memory: held, Huge: huge, Started: m.sample.At})
 }
 
+func (m *machine) inputs() *Inputs { return &Inputs{Sample: &m.sample, Containers: m.containers} }
+
 func (m *machine) step() Orders {
 	s := &m.sample
 	s.At, s.BatchMemory = s.At.Add(host.Step), 0
@@ -50,8 +53,8 @@ func (m *machine) step() Orders {
 		s.BatchMemory += k.Memory
 	}
 	o := Orders{Limits: host.Limits{Resources: s.Capacity}, Offer: s.Capacity}
-	m.Look(s, m.containers)
-	m.Clamp(s, m.containers, &o)
+	m.Look(m.inputs())
+	m.Clamp(m.inputs(), &o)
 	return o
 }
 
@@ -67,8 +70,8 @@ func TestTheReclaimCostIsWithinItsBoundsOneStepAfterContainersGrowToMemoryHigh(t
 			o := m.step()
 			if len(o.Evict) > 0 { // Together they have raised the price of small pages.
 				m.containers = slices.DeleteFunc(m.containers, func(k host.Container) bool { return o.Killing(&k) })
-				if o = m.step(); len(m.Excesses(nil, m.Idle)) > 0 {
-					t.Fatalf("seed %d: the kills left a reclaim cost of %+v", seed, m.Tolerance)
+				if o = m.step(); len(m.Node.Excesses(nil)) > 0 {
+					t.Fatalf("seed %d: the kills left a reclaim cost of %+v", seed, m.Node.Tolerance)
 				}
 			}
 			for i, limits := range o.Limits.Containers {
@@ -78,7 +81,7 @@ func TestTheReclaimCostIsWithinItsBoundsOneStepAfterContainersGrowToMemoryHigh(t
 			}
 		}
 		if len(m.containers) > 0 && m.sample.BatchMemory == 0 {
-			t.Fatalf("seed %d: nothing could grow, under %+v", seed, m.Tolerance)
+			t.Fatalf("seed %d: nothing could grow, under %+v", seed, m.Node.Tolerance)
 		}
 	}
 }
@@ -197,15 +200,15 @@ func TestARestartOnAFullMachineKillsCostlyContainersInBatches(t *testing.T) {
 	m.Envelope, m.used = Envelope{}, 31
 	for range 300 {
 		o := m.step()
-		var cost float64
+		var cost unit.CoreSeconds
 		m.containers = slices.DeleteFunc(m.containers, func(k host.Container) bool {
 			if o.Killing(&k) {
 				cost += reclaim.PagesOf(&k).Cost()
 			}
 			return o.Killing(&k)
 		})
-		if cost > m.Budget {
-			t.Fatalf("one batch cost %.2f core-seconds, of a budget of %.2f", cost, m.Budget)
+		if cost > m.Node.Tolerance.Budget {
+			t.Fatalf("one batch cost %.2f core-seconds, of a budget of %.2f", cost, m.Node.Tolerance.Budget)
 		}
 	}
 	if held := reclaim.Allocated(m.containers).CPU; held > 3*grant.Core {
@@ -216,7 +219,7 @@ func TestARestartOnAFullMachineKillsCostlyContainersInBatches(t *testing.T) {
 func TestBatchThatCrowdsTheServicesIsStoppedForOverASecond(t *testing.T) {
 	m := newMachine(size(32, 128), size(32, 128))
 	m.used = 31
-	for step := 0; m.step().Limits.CPU > 0 || !m.breaker.open(m.sample.At); step++ {
+	for step := 0; m.step().Limits.CPU > 0 || !m.breaker.tripped(m.sample.At); step++ {
 		if m.sample.BatchCPU += host.Step; step > 10 {
 			t.Fatal("batch has had the last idle core for over a second")
 		}

@@ -15,12 +15,12 @@ func TestABadStepKillsOnlyTheFewContainersThatWouldMakeALateRaceTooLong(t *testi
 		m.add(size(1, 1), grant.GiB, grant.GiB/4)
 	}
 	if cost := m.run(200); cost > 0 {
-		t.Fatalf("a calm node killed, under %+v", m.Tolerance)
+		t.Fatalf("a calm node killed, under %+v", m.Node.Tolerance)
 	}
 	m.jump(31.04)
 	m.run(4)
 	if left := len(m.containers); left == 26 || left < 20 {
-		t.Errorf("%d containers are left, and a surge would cost %.2f of %.2f", left, m.atRisk, m.Budget)
+		t.Errorf("%d containers are left, and a surge would cost %.2f of %.2f", left, m.atRisk, m.Node.Tolerance.Budget)
 	}
 }
 

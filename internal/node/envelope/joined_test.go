@@ -8,6 +8,7 @@ import (
 	"sublet.example/sublet/internal/node/headroom"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/reclaim"
+	"sublet.example/sublet/internal/node/unit"
 )
 
 func TestServicesThatWakeAreNotTakenToBeAsQuietAsInTheirSleep(t *testing.T) {
@@ -31,7 +32,7 @@ func TestARacesStallAndTeardownShareOneBudget(t *testing.T) {
 			m.add(size(1, 8), each, 0)
 		}
 		if killed := m.run(1) > 0; killed == stays {
-			t.Errorf("containers of %v should stay: %v, under %+v", each, stays, m.Tolerance)
+			t.Errorf("containers of %v should stay: %v, under %+v", each, stays, m.Node.Tolerance)
 		}
 	}
 }
@@ -39,7 +40,7 @@ func TestARacesStallAndTeardownShareOneBudget(t *testing.T) {
 // besideBatch takes steps in which batch uses so many cores, and returns the last limit.
 func (m *machine) besideBatch(steps int, cores float64) (limit grant.MilliCPU) {
 	for range steps {
-		m.sample.BatchCPU += duration(cores * host.Step.Seconds())
+		m.sample.BatchCPU += unit.Duration(cores * host.Step.Seconds())
 		limit = m.step().Limits.CPU
 	}
 	return limit
@@ -99,15 +100,15 @@ func TestASparedContainerGoesEarlyIfItsDeadlineAndARaceWouldNotFitOneDisturbance
 			m.add(size(1, 4), 4*grant.GiB, 3970*grant.MiB)
 		}
 		k := &m.containers[0]
-		if m.run(3) > 0 || !stays && m.Exposed(k) {
-			t.Fatalf("before its deadline: %+v", m.Tolerance)
+		if m.run(3) > 0 || !stays && m.Node.Exposed(k) {
+			t.Fatalf("before its deadline: %+v", m.Node.Tolerance)
 		}
-		if fits := m.atRisk+reclaim.PagesOf(k).Cost() <= m.Budget; fits != stays {
-			t.Fatalf("beside %d others a race costs %.2f core-seconds of %.2f", others, m.atRisk, m.Budget)
+		if fits := m.atRisk+reclaim.PagesOf(k).Cost() <= m.Node.Tolerance.Budget; fits != stays {
+			t.Fatalf("beside %d others a race costs %.2f core-seconds of %.2f", others, m.atRisk, m.Node.Tolerance.Budget)
 		}
-		k.Paused, k.Started, k.Denied = true, k.Started.Add(-time.Hour), mostDenied-4*time.Second
+		k.Paused, k.Started, k.Denied = true, k.Started.Add(-time.Hour), host.MostDenied-4*time.Second
 		if o := m.step(); o.Killing(k) == stays {
-			t.Errorf("beside %d others it should stay: %v, under %+v", others, stays, m.Tolerance)
+			t.Errorf("beside %d others it should stay: %v, under %+v", others, stays, m.Node.Tolerance)
 		}
 	}
 }
@@ -117,7 +118,7 @@ func TestADisturbanceAllowsForTheAgeOfAContainersCount(t *testing.T) {
 	m.add(size(1, 6), 6*grant.GiB, 0)
 	m.run(100)
 	k := &m.containers[0]
-	k.Started, k.Denied = k.Started.Add(-time.Hour), mostDenied-3300*time.Millisecond
+	k.Started, k.Denied = k.Started.Add(-time.Hour), host.MostDenied-3300*time.Millisecond
 	m.jump(31.04)
 	if m.run(2); len(m.containers) > 0 {
 		t.Error("its count may leap in the disturbance's last second, and it stays until then")

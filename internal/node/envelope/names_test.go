@@ -11,22 +11,22 @@ func TestBatchKeepsManyNamesOnlyWhereNoServiceCanClaimTheirRoom(t *testing.T) {
 		t.Errorf("a packed node may keep %v", names)
 	}
 	roomy := newMachine(size(32, 128), size(8, 32))
-	if names := roomy.step().Limits.Names; names < 8*grant.GiB || names > roomy.Unrequested {
-		t.Errorf("a node with %v unrequested may keep %v", roomy.Unrequested, names)
+	if names := roomy.step().Limits.Names; names < 8*grant.GiB || names > roomy.Node.Tolerance.Unrequested {
+		t.Errorf("a node with %v unrequested may keep %v", roomy.Node.Tolerance.Unrequested, names)
 	}
 }
 
 func TestBatchsDirtyPagesFitWhatNoServiceCanClaim(t *testing.T) {
 	full := packed(0)
-	if dirty := full.step().Limits.Dirty; dirty == 0 || dirty > full.Reserve {
-		t.Errorf("a packed node with a reserve of %v may keep %v", full.Reserve, dirty)
+	if dirty := full.step().Limits.Dirty; dirty == 0 || dirty > full.Node.Memory.Reserve {
+		t.Errorf("a packed node with a reserve of %v may keep %v", full.Node.Memory.Reserve, dirty)
 	}
 	roomy := newMachine(size(32, 128), size(8, 32))
-	if dirty := roomy.step().Limits.Dirty; dirty < 8*grant.GiB || dirty > roomy.Unrequested+roomy.Reserve {
-		t.Errorf("a node with %v unrequested may keep %v", roomy.Unrequested, dirty)
+	if dirty := roomy.step().Limits.Dirty; dirty < 8*grant.GiB || dirty > roomy.Node.Tolerance.Unrequested+roomy.Node.Memory.Reserve {
+		t.Errorf("a node with %v unrequested may keep %v", roomy.Node.Tolerance.Unrequested, dirty)
 	}
 	roomy.sample.Hooked = roomy.sample.Capacity.Memory
-	if dirty := roomy.step().Limits.Dirty; dirty == 0 || dirty > roomy.Reserve {
+	if dirty := roomy.step().Limits.Dirty; dirty == 0 || dirty > roomy.Node.Memory.Reserve {
 		t.Errorf("where a held service could claim all of that, it may keep %v", dirty)
 	}
 }

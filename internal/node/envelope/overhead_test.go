@@ -25,7 +25,7 @@ func TestALittleMemoryThatIsSlowToFreeGoesBeforeAnySurge(t *testing.T) {
 		m.containers[0].Overhead = overhead
 		o := m.step()
 		if len(o.Evict) != 1 {
-			t.Fatalf("%s: it stays, at a cost of %.2f", name, m.Cost)
+			t.Fatalf("%s: it stays, at a cost of %.2f", name, m.Node.Cost)
 		}
 		if why := o.Evict[0].Why; why.Cause != container.CauseSlowToFree || why.SmallPages < grant.GiB || !strings.Contains(why.Detail, "processes") {
 			t.Errorf("%s: its end would not lead it to a roomier node: %+v", name, why)
@@ -37,7 +37,7 @@ func TestWorkersThatDieSideBySideStayWhereThereAreCoresForThat(t *testing.T) {
 	m := newMachine(size(16, 64), size(8, 32))
 	m.add(size(4, 1), 300*grant.MiB, 0)
 	if m.containers[0].Overhead = workers; m.run(30) > 0 {
-		t.Fatalf("it was killed, at a cost of %.2f", m.Cost)
+		t.Fatalf("it was killed, at a cost of %.2f", m.Node.Cost)
 	}
 	if m.containers[0].Overhead.Spread = 1; m.run(1) == 0 {
 		t.Error("one process may hold as much")

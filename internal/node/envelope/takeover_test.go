@@ -7,6 +7,8 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/reclaim"
+	"sublet.example/sublet/internal/node/unit"
 )
 
 func TestATakeoverInARaceSparesWhatTheAgentWouldHave(t *testing.T) {
@@ -20,23 +22,23 @@ func TestATakeoverInARaceSparesWhatTheAgentWouldHave(t *testing.T) {
 		request := size(1, gib)
 		m.add(request, request.Memory, request.Memory*945/1000)
 	}
-	if m.step(); m.Exposed(&m.containers[0]) {
-		t.Fatalf("before the race: %+v", m.Tolerance)
+	if m.step(); m.Node.Exposed(&m.containers[0]) {
+		t.Fatalf("before the race: %+v", m.Node.Tolerance)
 	}
 
 	// The service takes memory as fast as it may. The others have just been killed for that, and are enough.
-	budget, before, used := m.Budget, s.At, s.Services[0].Memory
+	budget, before, used := m.Node.Tolerance.Budget, s.At, s.Services[0].Memory
 	s.At, s.Services[0].Memory = before.Add(113*time.Millisecond), used+12040*mib
 	for i := range m.containers[1:] {
 		m.containers[1+i].Phase, m.containers[1+i].Since = host.Dying, s.At
 	}
 	var keeper Envelope
 	var o Orders
-	keeper.Resume(before, used)
-	keeper.Look(s, m.containers)
-	keeper.Clamp(s, m.containers, &o)
+	keeper.Node.Memory.Resume(before, used)
+	keeper.Look(m.inputs())
+	keeper.Clamp(m.inputs(), &o)
 	if o.Killing(&m.containers[0]) {
-		t.Errorf("it was killed, so the race costs %.2f core-seconds of a budget of %.2f", keeper.Cost, budget)
+		t.Errorf("it was killed, so the race costs %.2f core-seconds of a budget of %.2f", keeper.Node.Cost, budget)
 	}
 }
 
@@ -45,13 +47,13 @@ func TestWhatAnotherProcessFreedInAGapKeepsTheDisturbanceOpenUntilItsQueueIsGone
 	m.used = 7.76
 	m.add(size(1, 2), 1800*grant.MiB, 0)
 	if m.run(30) > 0 {
-		t.Fatalf("it was killed, under %+v", m.Tolerance)
+		t.Fatalf("it was killed, under %+v", m.Node.Tolerance)
 	}
 	const gap = 4 * host.Step
 	m.sample.At, m.containers = m.sample.At.Add(gap), nil
-	m.sample.Services[0].CPU += duration(m.used * gap.Seconds())
+	m.sample.Services[0].CPU += unit.Duration(m.used * gap.Seconds())
 	// Its 0.32 core-seconds take 1.3 s to work off, from the start of the gap at the earliest. A calm second must follow.
-	if m.run(18); !m.breaker.disturbance.open(m.sample.At) {
+	if m.run(18); !m.breaker.violation.ongoing(m.sample.At) {
 		t.Error("a batch of kills may follow already")
 	}
 }
@@ -63,13 +65,13 @@ func TestANewAgentOnAFullMachinePutsOffThePlannersKillsForAQueueThatItNeverSaw(t
 		m.used, m.Envelope = used, Envelope{}
 		kills := func() bool {
 			o := Orders{Evict: []Eviction{{ID: m.containers[0].ID}}}
-			m.Clamp(&m.sample, m.containers, &o)
+			m.Clamp(m.inputs(), &o)
 			return o.Killing(&m.containers[0])
 		}
 		if m.run(25); kills() == waits {
 			t.Errorf("at %v cores, the kill should wait: %v", used, waits)
 		}
-		if m.run(int(EvictionInterval/host.Step) - 25); !kills() {
+		if m.run(int(reclaim.EvictionInterval/host.Step) - 25); !kills() {
 			t.Errorf("at %v cores, it waits for over an interval", used)
 		}
 	}
@@ -91,8 +93,8 @@ func TestARaceJustAsASparedContainerExitsKeepsWithinTheBudget(t *testing.T) {
 		}
 		k.Phase, k.Since, k.End.Reason = host.Dying, m.sample.At, container.Exited
 		m.sample.Services[0].Memory = m.sample.Services[0].Request.Memory
-		if cost := m.run(1); m.last.Hurry && cost > m.Budget {
-			t.Errorf("with %v in small pages, it hurried %.2f core-seconds, of a budget of %.2f", small, cost, m.Budget)
+		if cost := m.run(1); m.past.boosted && cost > m.Node.Tolerance.Budget {
+			t.Errorf("with %v in small pages, it hurried %.2f core-seconds, of a budget of %.2f", small, cost, m.Node.Tolerance.Budget)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/unit"
 	"sublet.example/sublet/mono"
 )
 
@@ -61,8 +62,8 @@ func TestTheMarginForUnknownTargetsGoesByTheServiceThatUsesLeast(t *testing.T) {
 		for range 20 {
 			m.step(0, use[:]...)
 		}
-		if math.Abs(m.MostSpare-want) > 0.01 {
-			t.Errorf("services that use %v may need %.2f spare cores, not %v", use, m.MostSpare, want)
+		if math.Abs(float64(m.Needs.MostSpare)-want) > 0.01 {
+			t.Errorf("services that use %v may need %.2f spare cores, not %v", use, m.Needs.MostSpare, want)
 		}
 	}
 }
@@ -88,7 +89,7 @@ func TestAFullMachineHarmsOnlyServicesThatAreNotAllRealTime(t *testing.T) {
 
 func TestWhatLeaksThroughALimitOfZeroIsNotBlamed(t *testing.T) {
 	for _, c := range []struct {
-		limit, batch float64
+		limit, batch unit.Cores
 		ran          bool
 	}{{0, 0.05, false}, {0, 0.5, true}, {0.05, 0.05, true}, {1, 0, false}} {
 		if l := (Load{Capacity: 8, Limit: c.limit, Batch: c.batch}); l.BatchRan() != c.ran {

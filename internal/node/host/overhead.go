@@ -11,7 +11,7 @@ type Overhead struct {
 	// Files is the part of Mapped that is files or shared memory, and not a forked heap.
 	Files grant.Bytes
 	// Objects is the kernel's memory for its open files, sockets, pipes and mappings. An open file with no name counts four times,
-	// since to close it is to delete it.
+	// since to close it is to delete it. Watches of epoll and inotify count as the amount that takes as long to free.
 	Objects grant.Bytes
 	// Spread is how many times as much all of its processes map, as the one that maps most.
 	Spread float64

@@ -3,28 +3,26 @@ package keeper
 import (
 	"time"
 
-	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/reclaim"
+	"sublet.example/sublet/internal/node/unit"
 )
 
-// batchShare is the part of the services' budget that one batch of kills may plan to cost.
-const batchShare = 0.8
-
 // withGrowth adds the victims that the services' growth would force before they have rested from a kill. That growth may yet stop,
-// so they are put off for as long as even all of batch could still go in time.
+// so those are put off for as long as even all of batch could still go in time.
 func (c *Core) withGrowth(victims []reclaim.Victim, containers []host.Container, w *host.Watch) []reclaim.Victim {
 	n, now := &c.node, c.sample.At
-	if c.growing = c.growing && c.slowdown.joins(now); len(victims) > 0 && c.crowded(float64(len(victims))) {
+	c.growing = c.growing && c.slowdown.joins(now)
+	if len(victims) > 0 && c.crowded(len(victims)) {
 		c.growing, c.forcedAt = true, now
 	}
-	if !c.growing || n.Growth == 0 || c.slowdownWith(living(containers), w).spare() > 3*host.Step {
+	if !c.growing || n.Memory.Growth == 0 || c.slowdownWith(living(containers), w).spare() > 3*host.Step {
 		return victims
 	}
-	forced := now.Sub(c.forcedAt) < 3*host.Step/2 // A rise shows its whole pace only after a step.
-	c.growing = forced
-	all := reclaim.Choose(victims, containers, []reclaim.Demand{n.ForGrowth(envelope.EvictionInterval)})
-	if !forced && c.slowdownWith(reclaim.BatchOf(all), w).spare() < 0 {
+	justForced := now.Sub(c.forcedAt) < 3*host.Step/2 // A rise shows its whole pace only after a step.
+	c.growing = justForced
+	all := reclaim.Choose(victims, containers, []reclaim.Demand{n.ForGrowth(reclaim.EvictionInterval)})
+	if !justForced && c.slowdownWith(reclaim.BatchOf(all), w).spare() < 0 {
 		return victims
 	}
 	return all
@@ -32,33 +30,46 @@ func (c *Core) withGrowth(victims []reclaim.Victim, containers []host.Container,
 
 // withEmptying adds the victims that later batches could not take. All of batch must be gone by the end of the hold, and the services
 // can bear only one budget at a time.
+//
+// When it is the lease that ends the hold, the agent may be making some of these kills, so both go by the lease's timetable.
+// The keeper plans batches of its own when the agent's silence ends the hold sooner, and around a kill for memory.
 func (c *Core) withEmptying(victims []reclaim.Victim, containers []host.Container, w *host.Watch) []reclaim.Victim {
 	n, now, forced := &c.node, c.sample.At, len(victims)
-	last := now.Add(c.left(now, w))
+	timetable := reclaim.TimetableOf(w.Lease, w.LeaseStart, now)
+	leaseEndsIt := timetable.Begun() && w.HoldEnd() == w.LeaseStart.Add(w.Lease.Hold)
+	if forced == 0 && leaseEndsIt {
+		return reclaim.Choose(nil, containers, n.ForTimetable(nil, timetable))
+	}
+	last := now.Add(c.untilLastBatch(now, w))
 	slow := c.slowdownWith(reclaim.BatchOf(victims), w)
-	next := slow.ends.Add(rest)
-	if forced == 0 && next > now {
+	restedAt := slow.ends.Add(reclaim.Calm)
+	if forced == 0 && restedAt > now {
 		return victims
 	}
 	if all := living(containers); forced > 0 && slow.joins(last) && c.crowded(all.Count) {
-		if c.slowdownWith(all, w).spare() > last.Sub(now) {
+		if c.slowdownWith(all, w).spare() > last.Sub(now) { // The last batch may come at its time, and still fit the same slowdown.
 			return victims
 		}
 		return reclaim.Choose(victims, containers, []reclaim.Demand{n.ForLastBatch()})
 	}
-	batchesIn := func(d time.Duration) float64 { return float64(max(0, d) / envelope.EvictionInterval) }
-	later := batchesIn(last.Sub(max(next, now.Add(host.Step)))) + 1 // If this one takes no more.
-	batches := float64(reclaim.MostBatches)
-	if now.Sub(w.Beat) < reclaim.Restore { // Under a short lease, the first would be due at any stutter.
-		batches--
+	batchesIn := func(d time.Duration) int { return int(max(0, d) / reclaim.EvictionInterval) }
+	costOf := func(batches int) unit.CoreSeconds {
+		return unit.CoreSeconds(batches) * reclaim.BatchShare * n.Tolerance.Budget
 	}
-	if later >= batches || n.Cost <= later*batchShare*n.Budget {
+	later := batchesIn(last.Sub(max(restedAt, now.Add(host.Step)))) + 1 // So many batches can follow, if this one takes no more.
+	mostBatches := reclaim.MostBatches
+	if now.Sub(w.Beat) < reclaim.Restore && !timetable.Begun() { // Under a short lease, the first batch would be due at any stutter.
+		mostBatches--
+	}
+	if later >= mostBatches || n.Cost <= costOf(later) {
 		return victims
 	}
-	later = max(1, min(later, batchesIn(last.Sub(now)+2*host.Step))) // If it does.
-	victims = reclaim.Choose(victims, containers, []reclaim.Demand{n.ForEmptying(max(later*batchShare*n.Budget, n.Cost*later/(later+1)))})
-	for ; len(victims) > forced; victims = victims[:len(victims)-1] {
-		if slow = c.slowdownWith(reclaim.BatchOf(victims), w); !slow.joins(last) && (forced == 0 || slow.spare() > -host.Step) {
+	later = max(1, min(later, batchesIn(last.Sub(now)+2*host.Step))) // So many can follow if it does take more.
+	evenShare := n.Cost.Times(float64(later)) / unit.CoreSeconds(later+1)
+	victims = reclaim.Choose(victims, containers, []reclaim.Demand{n.ForEmptying(max(costOf(later), evenShare))})
+	for ; len(victims) > forced; victims = victims[:len(victims)-1] { // The services must be able to rest before the last batch.
+		slow = c.slowdownWith(reclaim.BatchOf(victims), w)
+		if !slow.joins(last) && (forced == 0 || slow.spare() > -host.Step) {
 			break
 		}
 	}

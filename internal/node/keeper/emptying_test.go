@@ -7,7 +7,6 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/knownbug"
-	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/host/hosttest"
 	"sublet.example/sublet/internal/node/reclaim"
@@ -27,7 +26,7 @@ func TestAKillForMemoryAtAnyMomentLetsNoneJoinTheLast(t *testing.T) {
 			if p.run(15*time.Second - at); !p.Held(host.Gone).IsZero() {
 				t.Fatalf("it still holds %v", p.Held(host.Gone))
 			}
-			if p.longest > envelope.Restore {
+			if p.longest > reclaim.Restore {
 				joined = append(joined, at)
 			}
 		}

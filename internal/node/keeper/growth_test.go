@@ -9,7 +9,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/host/hosttest"
 	"sublet.example/sublet/internal/node/reclaim"
@@ -60,7 +59,7 @@ func (p *packed) lookAfter(gap time.Duration) {
 	if p.Now.Sub(p.caughtUpAt) >= time.Second {
 		p.slowedAt = p.Now
 	}
-	p.caughtUpAt = max(p.caughtUpAt, p.Now).Add(time.Duration(bears.CostOf(victims) / bears.LeastIdle * float64(time.Second)))
+	p.caughtUpAt = max(p.caughtUpAt, p.Now).Add(bears.CostOf(victims).On(bears.LeastIdle))
 	p.longest = max(p.longest, p.caughtUpAt.Sub(p.slowedAt))
 }
 
@@ -105,7 +104,7 @@ func TestKillsForGrowthThatGoesOnDoNotJoin(t *testing.T) {
 				p.Use.Memory = min(p.Use.Memory+each, 60*grant.GiB)
 				p.run(host.Step)
 			}
-			if len(p.Kills) == 0 || p.longest > envelope.Restore {
+			if len(p.Kills) == 0 || p.longest > reclaim.Restore {
 				t.Errorf("with %v in small pages and %v a step, %d kills could slow the service for %v", small, each, len(p.Kills), p.longest)
 			}
 		}

@@ -1,5 +1,5 @@
-// Package keeper is the node's dead-man switch. While the agent is dead or frozen, it holds batch to the least CPU,
-// and kills batch when the reserve of memory, disk or PIDs is breached or the grant's hold ends.
+// Package keeper is the node's watchdog. While the agent is dead or frozen, it holds batch to the least CPU,
+// and kills batch when the reserve of memory, disk or PIDs is breached or the lease's hold ends.
 package keeper
 
 import (
@@ -11,34 +11,48 @@ import (
 	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/reclaim"
+	"sublet.example/sublet/internal/node/unit"
 	"sublet.example/sublet/mono"
 )
 
-// lateAfter is the silence from which the keeper watches the machine. That leaves it at least one look before it
+// lateAfter is the silence from which the keeper watches the machine. That leaves it at least one reading before it
 // takes over, so it then knows how fast the services grow.
-const lateAfter = envelope.Patience - host.Step - host.Step/5
+const lateAfter = envelope.AgentTimeout - host.Step - host.Step/5
 
 // Core is the keeper's decisions.
 type Core struct {
-	host      host.Enforcer
-	sample    host.Sample
-	node      reclaim.Node
-	killedAt  mono.Time // When the last container that it saw began to die.
-	alertAt   mono.Time // When it began to watch the machine. Zero while the agent has beaten since.
-	guardedAt mono.Time // When it last stood in for a silent agent.
-	slowdown  slowdown
-	hold      hold
-	growing   bool      // It has killed for the services' growth, and not yet for more of it.
-	forcedAt  mono.Time // When it last did.
+	host   host.Enforcer
+	sample host.Sample
+	node   reclaim.Node
+
 	inCharge  bool
-	crowding  bool      // The present victims are, or have been, so many that the services could need their cores.
-	workedAt  mono.Time // When the agent, or the keeper in its place, last had the machine in hand.
+	alertAt   mono.Time // It began to watch the machine then. It is zero if the agent has sent a heartbeat since.
+	guardedAt mono.Time // It last stood in for a silent agent then.
+	workedAt  mono.Time // The agent, or the keeper in its place, last had the machine in hand then.
+
+	slowdown slowdown
+	blocked  blocked
+	killedAt mono.Time // The last container that it saw die began to do so then.
+	growing  bool      // It has killed for the services' growth, and not yet for more of it.
+	forcedAt mono.Time // It last did so then.
+	crowding bool      // The present victims are, or have been, so many that the services could need their cores.
 }
 
 // New returns a keeper of the given machine.
 func New(e host.Enforcer) *Core { return &Core{host: e} }
 
-// Step acts if the agent's last Watch is old. Call it every host.Step, and whenever the host asks for a wake-up, which
+// Batch is held back within AgentTimeout of the ushers' end, even if the agent's last reading had yet to show it.
+const _ = uint(envelope.AgentTimeout - (host.UsherSilence + lateAfter + host.Step/2))
+
+// NextStep returns when the keeper's next step is due. While batch relies on the ushers, that is as soon as the agent would be late.
+func NextStep(now mono.Time, w *host.Watch) mono.Time {
+	if late := w.Beat.Add(lateAfter + time.Millisecond); w.Ushered && late > now {
+		return min(late, now.Add(host.Step))
+	}
+	return now.Add(host.Step)
+}
+
+// Step acts if the agent's last heartbeat is old. Call it at each [NextStep], and whenever the host asks for a wake-up, which
 // woken says. It reports whether the keeper is in charge.
 func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 	if !c.needed(now, w, woken) {
@@ -48,14 +62,14 @@ func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 	if c.workedAt == 0 {
 		c.workedAt = now
 	}
-	silent := now.Sub(w.Beat) > envelope.Patience
+	silent := now.Sub(w.Beat) > envelope.AgentTimeout
 	if silent {
 		c.guardedAt = now
 	}
 	containers := c.host.Containers()
 	if err := c.guard(containers, &w, silent); err == nil {
 		c.workedAt = now
-	} else if now.Sub(c.workedAt) >= envelope.BlindFor-envelope.Patience {
+	} else if now.Sub(c.workedAt) >= envelope.BlindFor-envelope.AgentTimeout {
 		c.killAll(containers, container.End{
 			Reason: container.ReclaimedMemory,
 			Detail: container.Clip("the agent was silent, and the keeper can't read or limit the machine: " + err.Error()),
@@ -64,7 +78,7 @@ func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 	if c.sample.Closed != "" {
 		c.killAll(containers, container.End{Reason: container.NodeFault, Detail: container.Clip("the agent was silent; " + c.sample.Closed)})
 	}
-	if c.left(now, &w) < 0 {
+	if c.untilLastBatch(now, &w) < 0 {
 		c.killAll(containers, container.End{
 			Reason: container.LeaseExpired,
 			Detail: fmt.Sprintf("the agent had been silent for %.0f s, and the grant does not hold for longer without it", now.Sub(w.Beat).Seconds()),
@@ -73,8 +87,8 @@ func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 	return true
 }
 
-// needed reports whether the agent has been silent for too long. A race for memory can't wait to find that out,
-// and after a wake-up nobody watches memory until one of the two sets the next.
+// needed reports whether the agent has been silent for too long. A shortage of memory can't wait to find that out, nor can the
+// ushers' end. And after a wake-up nobody watches memory until the agent or the keeper sets the next.
 func (c *Core) needed(now mono.Time, w host.Watch, woken bool) bool {
 	if w.Beat >= c.alertAt {
 		c.alertAt, c.inCharge = 0, false
@@ -85,15 +99,17 @@ func (c *Core) needed(now mono.Time, w host.Watch, woken bool) bool {
 			return false
 		}
 		c.alertAt = now
-		if now.Sub(c.guardedAt) > envelope.Restore/2 { // While the agent stutters, the keeper's clocks must run on.
+		stuttering := now.Sub(c.guardedAt) <= reclaim.Restore/2 // The keeper's clocks must then run on.
+		if !stuttering {
 			c.node = reclaim.Node{}
 		}
-		c.node.Resume(w.Beat, w.Used)
+		c.node.Memory.Resume(w.Beat, w.Used)
 	}
 	unwatched := woken && len(c.host.Containers()) > 0
-	if c.inCharge = c.inCharge || silence > envelope.Patience || unwatched; !c.inCharge && c.host.Sample(&c.sample) == nil {
+	c.inCharge = c.inCharge || silence > envelope.AgentTimeout || unwatched
+	if !c.inCharge && c.host.Sample(&c.sample) == nil {
 		c.node.Read(&c.sample, c.host.Containers(), reclaim.AnySurge)
-		c.inCharge = c.node.Urgent()
+		c.inCharge = c.node.Urgent() || w.Ushered && c.sample.Ushers.Moves != host.MovesAll
 	}
 	return c.inCharge
 }
@@ -101,8 +117,8 @@ func (c *Core) needed(now mono.Time, w host.Watch, woken bool) bool {
 // guard throttles batch, and kills what the services' memory leaves no room for.
 func (c *Core) guard(containers []host.Container, w *host.Watch, silent bool) error {
 	limits := host.Limits{Resources: grant.Resources{Memory: reclaim.Allocated(containers).Memory}, Hurry: true}
-	unread := c.host.Sample(&c.sample)
-	if unread == nil {
+	sampleErr := c.host.Sample(&c.sample)
+	if sampleErr == nil {
 		c.node.Read(&c.sample, containers, reclaim.AnySurge)
 		c.kill(containers, w, silent)
 		c.noteDeaths(c.host.Containers(), w)
@@ -111,41 +127,30 @@ func (c *Core) guard(containers []host.Container, w *host.Watch, silent bool) er
 	if err := c.host.Enforce(limits); err != nil {
 		return err
 	}
-	return unread
+	return sampleErr
 }
 
 // kill meets the demands that can't wait for the agent. It also makes the kills that would otherwise follow those too soon.
 func (c *Core) kill(containers []host.Container, w *host.Watch, silent bool) {
-	n := &c.node
+	n, blocked := &c.node, c.node.Memory.StartBlocked
 	if !silent && !n.Urgent() { // It only stands in until the agent answers a wake-up.
 		return
 	}
-	needs := n.Needs
-	if !silent && !n.Holding { // Only the agent knows how long the requests have not fitted. To assume the worst would kill nearly all.
-		needs = n.ForRace
-	}
-	demands := needs(nil)
-	if silent && n.Growth > 0 { // As the planner would have.
-		demands = append(demands, n.ForGrowth(3*host.Step))
-	}
-	if n.Holding {
-		demands = n.Excesses(demands, n.Idle)
-	}
-	victims := reclaim.Choose(nil, containers, demands)
-	if n.Holding && len(victims) > 0 {
+	victims := reclaim.Choose(nil, containers, c.demands(silent))
+	if blocked && len(victims) > 0 {
 		victims = reclaim.Choose(victims, containers, []reclaim.Demand{n.ForAnySurge()})
 	} else if silent {
 		victims = c.withGrowth(victims, containers, w)
 	}
-	if n.Holding {
-		victims = c.forHold(victims, containers, w, silent)
+	if blocked {
+		victims = c.forBlockedStart(victims, containers, w, silent)
 	}
-	if silent && (!n.Holding || len(victims) == 0) {
+	if silent && (!blocked || len(victims) == 0) {
 		victims = c.withEmptying(victims, containers, w)
 	}
 	for _, k := range victims {
 		why := k.End()
-		if silent { // Otherwise the keeper was only first to see a race.
+		if silent { // Otherwise the keeper was only the first to see a shortage.
 			why.Detail = "the agent was silent; " + why.Detail
 		}
 		why.Detail = container.Clip(why.Detail)
@@ -153,35 +158,54 @@ func (c *Core) kill(containers []host.Container, w *host.Watch, silent bool) {
 	}
 }
 
-// crowded reports whether the services could need the cores of so many victims.
-func (c *Core) crowded(victims float64) bool {
-	return c.node.LeastIdle < victims+max(1, c.node.Cores/8)
+// demands returns what the services' memory needs back from batch.
+func (c *Core) demands(silent bool) []reclaim.Demand {
+	n, blocked := &c.node, c.node.Memory.StartBlocked
+	if !silent && !blocked { // Only the agent knows how long the requests have not fitted. To assume the worst would kill nearly all.
+		return n.ForShortage(nil)
+	}
+	demands := n.Needs(nil)
+	if silent && n.Memory.Growth > 0 { // The planner would have killed this far ahead.
+		demands = append(demands, n.ForGrowth(3*host.Step))
+	}
+	if blocked {
+		demands = n.Excesses(demands)
+	}
+	return demands
 }
 
-// limit lets no container grow, and holds a new service until it has its room and would start behind no queue.
+// crowded reports whether the services could need the cores of so many victims.
+func (c *Core) crowded(victims int) bool {
+	t := &c.node.Tolerance
+	return t.LeastIdle < unit.Cores(victims)+max(1, t.Cores/8)
+}
+
+// limit lets no container grow, and blocks a new service until it has its room and would start behind no backlog.
 func (c *Core) limit(containers []host.Container, w *host.Watch, silent bool, l *host.Limits) {
-	n, now := &c.node, c.sample.At
+	n, now, blocked := &c.node, c.sample.At, c.node.Memory.StartBlocked
 	var dying reclaim.Batch
-	overdue := false
+	lingers := false
 	for i := range containers {
 		switch k := &containers[i]; {
 		case k.Phase == host.Dying:
-			dying, overdue = dying.With(reclaim.PagesOf(k)), overdue || now.Sub(k.Since) > reclaim.Restore
+			dying, lingers = dying.With(reclaim.PagesOf(k)), lingers || now.Sub(k.Since) > reclaim.Restore
 		case k.Phase < host.Dying:
 			l.Containers = append(l.Containers, host.ContainerLimits{ID: k.ID, High: max(envelope.LeastHigh, k.Memory)})
 		}
 	}
-	// An agent that is alive ends the hold itself. It may know of a queue that victims have left.
-	l.High, l.Clearing = envelope.LeastHigh, n.Holding && (!n.Fitted() || dying.Count > 0 || now < c.hold.caughtUpAt || !silent)
-	// The last few victims of a large batch would keep the services from working off its queue for longer at idle priority.
+	hasItsRoom := n.Fitted() && dying.Count == 0 && now >= c.blocked.caughtUpAt
+	// An agent that is alive lets the service go itself. It may know of a backlog that victims have left.
+	l.High, l.Clearing = envelope.LeastHigh, blocked && (!hasItsRoom || !silent)
+	// At idle priority, the last few victims of a large batch would keep the services from working off its backlog for longer.
 	c.crowding = dying.Count > 0 && (c.crowding || c.crowded(dying.Count))
-	l.Hurry = dying.Count > 0 && (n.Holding || n.Pressed(dying) || c.crowding || overdue || c.left(now, w) < envelope.EvictionInterval)
+	deadlineIsNear := c.untilLastBatch(now, w) < reclaim.EvictionInterval
+	l.Hurry = dying.Count > 0 && (blocked || n.LateUnlessBoosted(dying) || c.crowding || lingers || deadlineIsNear)
 	n.Limit(&c.sample, l)
 }
 
-// left returns the time until all of batch must be killed. The fade begins when the hold ends, so batch must be gone by then.
-func (c *Core) left(now mono.Time, w *host.Watch) time.Duration {
-	return w.HoldEnd().Sub(now) - min(c.node.Slowest(c.node.All)+reclaim.KillLatency+4*host.Step, w.Unattended()*2/3)
+// untilLastBatch returns the time until all of batch must be killed. The fade begins when the hold ends, so batch must be gone by then.
+func (c *Core) untilLastBatch(now mono.Time, w *host.Watch) time.Duration {
+	return w.HoldEnd().Sub(now) - min(c.node.LastBatchLead(), w.Unattended()*2/3)
 }
 
 func (c *Core) killAll(containers []host.Container, why container.End) {

@@ -126,7 +126,7 @@ func TestAClosedNodeLosesItsBatchWithNoAgent(t *testing.T) {
 
 func TestTheFirstStepInChargeAlreadyKillsAheadOfGrowth(t *testing.T) {
 	h, run := abandoned(t)
-	for range envelope.Patience/host.Step + 1 {
+	for range envelope.AgentTimeout/host.Step + 1 {
 		h.Use.Memory += 3 * grant.GiB / 2 // That leaves 2.5 GiB beyond the reserve, for under two steps more.
 		run(host.Step)
 	}

@@ -3,7 +3,7 @@
 package kubelet
 
 import (
-	"slices"
+	"reflect"
 	"testing"
 
 	corev1 "k8s.io/api/core/v1"
@@ -39,7 +39,7 @@ func TestABoundPodCountsUntilTheAgentHasSeenItGo(t *testing.T) {
 		if c.restart {
 			s = New(m.cfg)
 		}
-		if got := m.find(s).Services; !slices.Equal(got, []linux.Found{web(c.want)}) {
+		if got := m.find(s).Services; !reflect.DeepEqual(got, []linux.Found{web(c.want)}) {
 			t.Errorf("%s: found %+v", name, got)
 		}
 		s.Listed(nil)

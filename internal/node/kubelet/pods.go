@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -22,9 +23,11 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/internal/kube/podspec"
+	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/service"
 )
 
-// File, in the agent's state folder, is what a Source has learned. It holds nothing of a pod's spec but its request.
+// File, in the agent's state folder, is what a Source has learned. It holds nothing of a pod's spec but its request, and the terms in its annotations.
 const File = "kubernetes.json"
 
 const fileVersion = 1
@@ -39,8 +42,19 @@ type memory struct {
 type pod struct {
 	Name, Workload string
 	Request        grant.Resources
-	Left           bool `json:",omitempty"` // It is finished or deleted, but may run on for as long as it has a cgroup.
-	Lent           bool `json:",omitempty"` // It is batch, and no service.
+	Left           bool           `json:",omitempty"` // It is finished or deleted, but may run on for as long as it has a cgroup.
+	Lent           bool           `json:",omitempty"` // It is batch, and no service.
+	Stated         service.Stated `json:",omitzero"`
+	IP             string         `json:"-"` // After a boot it may be another pod's.
+}
+
+// found returns the pod as a service in a cgroup, or in none yet.
+func (p pod) found(cgroup string) linux.Found {
+	f := linux.Found{Cgroup: cgroup, Name: p.Name, Workload: p.Workload, Request: p.Request, Host: p.IP}
+	if p.Stated != (service.Stated{}) {
+		f.Stated = new(p.Stated)
+	}
+	return f
 }
 
 func recall(stateDir string) (memory, error) {
@@ -92,6 +106,7 @@ func (s *Source) Listed(pods []*corev1.Pod) {
 			m.Pods[uid] = p
 		}
 		clear(s.once)
+		clear(s.words)
 		clear(s.stopped)
 		clear(s.reviewed)
 		for _, p := range pods {
@@ -122,6 +137,7 @@ func (s *Source) Deleted(p *corev1.Pod) {
 func (s *Source) setLocked(p *corev1.Pod, summary pod) {
 	uid := uidOf(p)
 	s.noteRestartsLocked(p, summary)
+	s.noteWordLocked(p, summary)
 	s.noteStoppedLocked(p, summary)
 	s.noteReviewedLocked(p, summary)
 	if _, seen := s.placed[uid]; summary.Left || summary.Lent || p.DeletionTimestamp != nil {
@@ -144,7 +160,11 @@ func uidOf(p *corev1.Pod) string {
 // summarize counts a request as the kubelet does: with sidecars, overhead, and the greater side of a resize.
 func summarize(p *corev1.Pod) pod {
 	request := podspec.Resources(resource.PodRequests(p, resource.PodResourcesOptions{UseStatusResources: true}))
-	return pod{Name: p.Namespace + "/" + p.Name, Workload: p.Namespace + "/" + workloadOf(p), Request: request, Left: kubeapi.Finished(p), Lent: isLent(p)}
+	summary := pod{Name: p.Namespace + "/" + p.Name, Workload: p.Namespace + "/" + workloadOf(p), Request: request, Left: kubeapi.Finished(p), Lent: isLent(p)}
+	if summary.Stated = statedBy(p); !summary.Left && net.ParseIP(p.Status.PodIP) != nil {
+		summary.IP = p.Status.PodIP
+	}
+	return summary
 }
 
 // scheduledAt ends the name of a CronJob's Job: the minutes since 1970.

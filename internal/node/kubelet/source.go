@@ -77,6 +77,7 @@ type Source struct {
 	// placed has the pods that are bound here and not on their way out: true until this Source has seen their cgroup.
 	placed   map[string]bool
 	once     map[string]error // By UID: see RunsOnce.
+	words    map[string]lentWord
 	stopped  map[string]*stoppedPod
 	reviewed map[string]reviewedPod
 	changed  func()
@@ -89,7 +90,7 @@ func New(cfg Config) *Source {
 	s := &Source{
 		cfg: cfg, warn: rate.Sometimes{Interval: 10 * time.Minute},
 		placed: map[string]bool{}, once: map[string]error{}, stopped: map[string]*stoppedPod{}, reviewed: map[string]reviewedPod{}, changed: func() {},
-		pods: tree{top: cfg.Parent, skip: cfg.Batch}, elsewhere: tree{top: cfg.Machine, skip: cfg.Batch},
+		words: map[string]lentWord{}, pods: tree{top: cfg.Parent, skip: cfg.Batch}, elsewhere: tree{top: cfg.Machine, skip: cfg.Batch},
 	}
 	var err error
 	if s.known, err = recall(cfg.StateDir); err != nil {
@@ -265,14 +266,14 @@ func (s *Source) services(groups []podGroup) []linux.Found {
 		} else if !ok {
 			p = s.unknown(g)
 		}
-		found = append(found, linux.Found{Cgroup: g.path, Name: p.Name, Workload: p.Workload, Request: p.Request})
+		found = append(found, p.found(g.path))
 		if s.placed[g.uid] {
 			s.placed[g.uid] = false
 		}
 	}
 	for _, uid := range slices.Sorted(maps.Keys(s.placed)) {
 		if p := s.known.Pods[uid]; s.placed[uid] {
-			found = append(found, linux.Found{Name: p.Name, Workload: p.Workload, Request: p.Request})
+			found = append(found, p.found(""))
 		}
 	}
 	return found

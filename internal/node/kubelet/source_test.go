@@ -134,7 +134,7 @@ func TestAPodCountsFromItsBindingUntilItsCgroupGoes(t *testing.T) {
 	s.Notify(func() { told = true })
 	expect := func(when string, want ...linux.Found) {
 		t.Helper()
-		if got := m.find(s); !slices.Equal(got.Services, want) || !slices.Equal(got.Watch, []string{"kubepods", "kubepods/burstable"}) {
+		if got := m.find(s); !reflect.DeepEqual(got.Services, want) || !slices.Equal(got.Watch, []string{"kubepods", "kubepods/burstable"}) {
 			t.Errorf("%s: found %+v", when, got)
 		}
 	}

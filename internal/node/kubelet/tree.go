@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/linux"
 )
 
 // tree finds the pods' cgroups. Their names are the same on cgroup v1 and v2, and differ by driver:
@@ -32,10 +33,7 @@ type podGroup struct {
 	bestEffort bool
 }
 
-var (
-	rootName = regexp.MustCompile(`^(kubepods|(.+-)?kubepods\.slice)$`)
-	podName  = regexp.MustCompile(`(?:^|-)pod([0-9a-f_-]{32,36})(?:\.slice)?$`)
-)
+var podName = regexp.MustCompile(`(?:^|-)pod([0-9a-f_-]{32,36})(?:\.slice)?$`)
 
 // locate reports whether there is a kubepods. There may be several: a kubelet that changes its driver leaves the
 // old one behind.
@@ -49,7 +47,7 @@ func (t *tree) locate() bool {
 
 func (t *tree) search(dir string, depth int) {
 	for _, name := range t.top.Child(dir).Children() {
-		if inner := path.Join(dir, name); rootName.MatchString(name) {
+		if inner := path.Join(dir, name); linux.IsPodRoot(name) {
 			t.roots = append(t.roots, inner)
 		} else if depth > 0 && inner != t.skip {
 			t.search(inner, depth-1)
@@ -74,9 +72,4 @@ func (t *tree) list() (pods []podGroup, homes []string) {
 		}
 	}
 	return pods, homes
-}
-
-// HoldsPods reports whether a cgroup pattern leads into the kubelet's own tree.
-func HoldsPods(pattern string) bool {
-	return slices.ContainsFunc(strings.Split(pattern, "/"), rootName.MatchString)
 }

@@ -11,6 +11,8 @@ import (
 
 type fixedPort string
 
+func (fixedPort) CheckPorts() error { return nil }
+
 func (p fixedPort) Reserve(_ string, names []string) (map[string]string, error) {
 	return map[string]string{container.AddressVar(names[0]): string(p)}, nil
 }

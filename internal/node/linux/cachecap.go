@@ -72,6 +72,9 @@ func (c *cacheCap) lower(slowly func() error) {
 // boundDirty holds batch to so many dirty pages, and returns how far it may grow before they must be counted again. Writing begins
 // at half, so a container that is slower than its disk never waits.
 func (h *Host) boundDirty(allowed grant.Bytes) (headroom grant.Bytes) {
+	if !h.cfg.Scope.Parent.V2 { // There the kernel would apply the limit to each cgroup's share, and has memory.high.
+		h.driver.Disk().LimitDirty(allowed)
+	}
 	dirty, changed := h.table.HoldWriters(allowed, h.gauge.last.batch.Dirty)
 	if changed {
 		h.writersChangedAt = mono.Now()

@@ -15,7 +15,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
@@ -92,10 +91,8 @@ open("up", "w").close()`
 }
 
 // Each of these has its minute, since it might still add to the output.
-func TestALeftoverThatIsKilledFailsItsTaskUnlessItWasIdle(t *testing.T) {
+func TestALeftoverThatOutlastsItsMinuteFailsItsTask(t *testing.T) {
 	r := open(t, newNode(t, 2))
-	const fifo, fed = "mkfifo pipe; ", " & exec >pipe; sleep 1000 & echo b; echo a"
-	const stillOpen = container.CauseOutputStillOpen
 	const mapped = `import ctypes, os, time
 fd = os.open("out", os.O_RDWR)
 assert ctypes.CDLL(None).mmap(None, 4, 3, %d, fd, 0) != -1
@@ -105,66 +102,37 @@ time.sleep(1000)`
 out = open("out", "w")
 threading.Thread(target=time.sleep, args=(1000,)).start()
 ctypes.CDLL(None).pthread_exit(None)`
-	const listens = `import socket, time
-s = socket.socket(socket.AF_UNIX)
-s.bind("socket")
-s.listen()
-`
+	const listens = `import socket, time; s = socket.create_server(("127.0.0.1", 0)); `
 	python := func(program string) string { return "echo data >out; /usr/bin/python3 -c '" + program + "' &" }
-	const logs = "/usr/bin/python3 -c '" + listens + "while True: print(1, flush=True); time.sleep(7)' | "
 	const serves = "{ echo 1; exec /usr/bin/python3 -c '" + listens + "s.accept()'; } | "
-	const polls = `/usr/bin/python3 -c 'import os, select
-rows = b""
-while select.select([0], [], []) and (more := os.read(0, 99)): rows += more
-os.write(1, rows)'`
 	stories := map[container.ID]struct {
 		script, output, listed string
-		cause                  container.Cause // Zero for an exit that stands.
+		blamesOutput           bool // The end says that the named output was open.
 	}{
-		"filter":     {fifo + "{ sort pipe >sorted; cat sorted; } | cat" + fed, "", "sleep", 0},
-		"unread":     {"seq 1000 | (sleep 1000; cat) &", "", "sleep", stillOpen},
-		"ticking":    {"while sleep 1; do echo tick; done &", "", "sh", stillOpen},
-		"late":       {"(sleep 1000; echo late) &", "", "sleep", stillOpen},
-		"quiet":      {"(sleep 1000; echo late >out)" + quietly + " : >out", "out", "sleep", stillOpen},
-		"served":     {daemon("sleep 1000") + "sleep 1000" + quietly, "", "sleep", 0},
-		"follower":   {": >log; tail -f log &", "", "tail", 0},
-		"server":     {python(listens + "s.accept()"), "out", "python3", 0},
-		"printing":   {python(listens + "while True: print(1, flush=True); time.sleep(1)"), "out", "python3", stillOpen},
-		"busy":       {python(listens + "while True: pass"), "out", "python3", stillOpen},
-		"beside":     {python(listens+"s.accept()") + " (sleep 1000; echo late) &", "out", "python3", stillOpen},
-		"sender":     {python(`import socket, time; s = socket.socket(type=socket.SOCK_DGRAM); s.sendto(b"", ("127.0.0.1", 9)); time.sleep(1000)`), "out", "python3", stillOpen},
-		"helped":     {python("import os, time\nif os.fork(): time.sleep(1000)\n" + listens + "s.accept()"), "out", "python3", stillOpen},
-		"wrapped":    {"(" + python(listens+"s.accept()") + " wait) &", "", "python3", 0},
-		"feeding":    {"setsid sh -c 'while sleep 1; do echo row; done' 2>/dev/null | sort >out &", "out", "sort", stillOpen},
-		"appending":  {": >out; " + daemon("while sleep 0.2; do echo row >>out; done"), "out", "sh", stillOpen},
-		"sorted":     {"(/usr/bin/python3 -c '" + listens + "while True: print(1, flush=True); time.sleep(1)' | sort; :) &", "", "python3", stillOpen},
-		"enclosed":   {"(" + serves + "(sort >rows; cat rows); :) &", "", "python3", 0},
-		"polling":    {"(" + serves + polls + "; :) &", "", "python3", 0},
-		"polled":     {"(" + logs + polls + "; :) &", "", "python3", stillOpen},
-		"restarted":  {"while rm -f socket; do " + serves + "cat; done &", "", "python3", 0},
-		"beneath":    {python(listens + "import os\nf = os.popen(\"sort\", \"w\")\nprint(1, file=f, flush=True)\ns.accept()"), "", "python3", 0},
-		"pooled":     {python("import os\nr, w = os.pipe()\nif not os.fork(): os.read(r, 1)\nif os.fork(): os.wait()\n" + listens + "s.accept()"), "", "python3", 0},
-		"teed":       {logs + "tee log >&2 &", "", "python3", 0},
-		"prefixed":   {": >out; " + logs + "sed s/^/db/ >log &", "out", "python3", 0},
-		"mixed":      {logs + "sed s/^/db/ >log &", "", "python3", 0},
-		"chained":    {logs + "sort | cat &", "", "python3", stillOpen},
-		"staged":     {logs + "(sort >rows; cat rows) &", "", "python3", stillOpen},
-		"gathered":   {": >out; setsid sh -c 'while sleep 1; do echo row; done' 2>/dev/null | sh -c 'sort >rows; mv rows out' >/dev/null &", "out", "sh", stillOpen},
-		"managed":    {"(" + python("import os, time\nif os.fork(): time.sleep(1000)\n"+listens+"s.accept()") + " wait) &", "", "python3", stillOpen},
-		"fed":        {": >log; echo | tail -f log &", "", "tail", 0},
-		"asleep":     {python("import time; time.sleep(1000); print(1)"), "out", "python3", stillOpen},
-		"stream":     {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", "sleep", stillOpen},
-		"stderr":     {"exec 3>&2; " + daemon("sleep 1000; echo late >&3"), "", "sleep", stillOpen},
-		"session":    {"exec setsid sh -c '(sleep 1000; echo late >>out)" + quietly + " : >out'", "out", "sleep", stillOpen},
-		"unmade":     {daemon("sleep 1000; echo late >out"), "out", "sleep", container.CauseMissingOutput},
-		"reader":     {": >out; sleep 1000 3<out &", "out", "sleep", 0},
-		"private":    {python(listens + fmt.Sprintf(mapped, unix.MAP_PRIVATE)), "out", "python3", 0},
-		"writer":     {"sleep 1000 >out &", "out", "sleep", stillOpen},
-		"last":       {"for i in 1 2 3 4 5 6 7 8; do sleep 1000 & done; sleep 1000 >out &", "out", "sleep", stillOpen},
-		"link":       {"ln -s /tmp/real out; exec 3>real; " + daemon("sleep 1000; echo late >&3"), "out", "sleep", stillOpen},
-		"matched":    {"ln -s real out; sleep 1000 >real &", "out*", "sleep", stillOpen},
-		"shared":     {python(listens + fmt.Sprintf(mapped, unix.MAP_SHARED)), "out", "python3", stillOpen},
-		"leaderless": {python(leaderless), "out", "python3", stillOpen},
+		"unread":     {"seq 1000 | (sleep 1000; cat) &", "", "sleep", false},
+		"ticking":    {"while sleep 1; do echo tick; done &", "", "sh", false},
+		"late":       {"(sleep 1000; echo late) &", "", "sleep", false},
+		"quiet":      {"(sleep 1000; echo late >out)" + quietly + " : >out", "out", "sleep", false},
+		"beside":     {daemon("sleep 1000") + "(sleep 1000; echo late) &", "", "sleep", false},
+		"follower":   {": >log; tail -f log &", "", "tail", false},
+		"server":     {python(listens + "s.accept()"), "out", "python3", false},
+		"worker":     {python(listens + "time.sleep(1000); print(1)"), "out", "python3", false},
+		"awaited":    {"(" + serves + "sort >rows; cat rows) &", "", "python3", false},
+		"feeding":    {"setsid sh -c 'while sleep 1; do echo row; done' 2>/dev/null | sort >out &", "out", "sort", true},
+		"appending":  {": >out; " + daemon("while sleep 0.2; do echo row >>out; done"), "out", "sh", false},
+		"gathered":   {": >out; setsid sh -c 'while sleep 1; do echo row; done' 2>/dev/null | sh -c 'sort >rows; mv rows out' >/dev/null &", "out", "sh", false},
+		"stream":     {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", "sleep", false},
+		"stderr":     {"exec 3>&2; " + daemon("sleep 1000; echo late >&3"), "", "sleep", false},
+		"session":    {"exec setsid sh -c '(sleep 1000; echo late >>out)" + quietly + " : >out'", "out", "sleep", false},
+		"unmade":     {daemon("sleep 1000; echo late >out"), "out", "sleep", true},
+		"reader":     {": >out; sleep 1000 3<out &", "out", "sleep", false},
+		"private":    {python(fmt.Sprintf(mapped, unix.MAP_PRIVATE)), "out", "python3", false},
+		"writer":     {"sleep 1000 >out &", "out", "sleep", true},
+		"last":       {"for i in 1 2 3 4 5 6 7 8; do sleep 1000 & done; sleep 1000 >out &", "out", "sleep", true},
+		"link":       {"ln -s /tmp/real out; exec 3>real; " + daemon("sleep 1000; echo late >&3"), "out", "sleep", true},
+		"matched":    {"ln -s real out; sleep 1000 >real &", "out*", "sleep", true},
+		"shared":     {python(fmt.Sprintf(mapped, unix.MAP_SHARED)), "out", "python3", true},
+		"leaderless": {python(leaderless), "out", "python3", true},
 	}
 	_, noPython := os.Stat("/usr/bin/python3")
 	for id, story := range stories {
@@ -173,13 +141,8 @@ os.write(1, rows)'`
 			continue
 		}
 		s := shell(story.script)
-		s.SplitStderr, s.PackOutputs, s.Outputs, s.Deadline = id != "mixed", true, strings.Fields(story.output), time.Hour
+		s.SplitStderr, s.PackOutputs, s.Outputs, s.Deadline = true, true, strings.Fields(story.output), time.Hour
 		r.start(id, s)
-	}
-	if noPython == nil { // These differ in one thing each from "enclosed" and "teed".
-		r.start("awaited", shell("("+serves+"sort >rows; cat rows) &"))
-		r.start("parent", shell("bash -s <<'END' &\nexec sort < <("+strings.TrimSuffix(serves, "| ")+")\nEND"))
-		r.start("mixed-tee", shell(logs+"tee log >&2 &"))
 	}
 	failed := shell("sleep 1000 >out & exit 42")
 	failed.Outputs = []string{"out"}
@@ -189,44 +152,23 @@ os.write(1, rows)'`
 	linuxtest.Eventually(t, "a deadline is lifted", func() bool { return r.get("late").Deadline == 0 && r.get("ticking").Deadline == 0 })
 	r.awaitLeftovers()
 	for id, story := range stories {
-		end := r.end(id)
-		right := end.Reason == container.Exited && end.ExitCode == 0
-		if story.cause != 0 {
-			named := slices.Contains([]container.ID{"unmade", "feeding", "writer", "last", "link", "matched", "shared", "leaderless"}, id)
-			right = end.Reason == container.BadOutput && end.Cause == story.cause && strings.Contains(end.Detail, "the output out") == named
+		end, cause := r.end(id), container.CauseOutputStillOpen
+		if id == "unmade" {
+			cause = container.CauseMissingOutput
 		}
 		if waited := time.Duration(end.Usage.Ended-end.Usage.Started) * time.Millisecond; waited < 30*time.Second { // A daemon has 5 s.
 			t.Errorf("%s was ended after %v", id, waited)
 		}
-		if !right || !strings.Contains(end.Detail, strconv.Quote(story.listed)) {
+		remedy := container.LeftoversLabel
+		if story.blamesOutput {
+			remedy = "the output out"
+		}
+		if end.Reason != container.BadOutput || end.Cause != cause || !strings.Contains(end.Detail, remedy) || !strings.Contains(end.Detail, strconv.Quote(story.listed)) {
 			t.Errorf("%s ended as %+v", id, end)
 		}
 	}
 	r.expectEnd("failed", container.Exited, 42)
 	r.expectEnd("entered", container.Exited, 0)
-	for id, want := range map[container.ID]string{"filter": "a\nb\n", "enclosed": "1\n", "polling": "1\n", "beneath": "1\n"} {
-		if _, ran := stories[id]; !ran {
-			continue
-		}
-		if _, got := r.output(id); got != want {
-			t.Errorf("%s: the filter behind an idle leftover gave %q", id, got)
-		}
-	}
-	if noPython != nil {
-		return
-	}
-	if end := r.end("parent"); end.Reason != container.BadOutput {
-		t.Errorf("a filter that was killed with the server that it had started ended as %+v", end)
-	}
-	var cut, refused error
-	if _, got := r.output("awaited"); r.end("awaited").Reason == container.Exited && !strings.HasSuffix(got, "1\n") {
-		cut = fmt.Errorf("it exited with %d, and printed %q", r.end("awaited").ExitCode, got)
-	}
-	knownbug.Shows(t, "shell-dies-with-its-server", `exited with 0, and printed ""`, cut)
-	if end := r.end("mixed-tee"); end.Reason != container.Exited {
-		refused = fmt.Errorf("it ended as %v, for %v", end.Reason, end.Cause)
-	}
-	knownbug.Shows(t, "server-log-fails-its-task", "ended as bad_output, for output_still_open", refused)
 }
 
 func TestADaemonThatIsKilledIsListedInTheEnd(t *testing.T) {

@@ -16,7 +16,9 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/knownbug"
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
+	"sublet.example/sublet/mono"
 )
 
 // shareDisk returns a shared folder on a disk of its own, which no other program syncs.
@@ -89,6 +91,51 @@ func TestAWriterThatNoQuotaStopsIsHeldByItsMemoryLimitAndFinishes(t *testing.T) 
 		is := limits()
 		return is.CPU == 0 && is.Memory >= request
 	})
+	n.Signal("end")
+	r.expectEnd("writer", container.Exited, 0)
+}
+
+// unwritten returns a group's pages that are dirty, or on their way to a disk.
+func unwritten(t *testing.T, g cgroup.Group) grant.Bytes {
+	meter, err := g.Meter()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer meter.Close()
+	usage, err := meter.Memory()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return usage.Dirty
+}
+
+func TestOneLongWriteToScratchSpaceKeepsToTheBoundOnDirtyPagesWhileNoAgentSteps(t *testing.T) {
+	n := newNode(t, 1)
+	if bounded, _ := filepath.Glob("/sys/class/bdi/*/max_bytes"); n.Scope.Parent.V2 || len(bounded) == 0 {
+		t.Skip("this test needs cgroup v1 and Linux 6.2")
+	}
+	const allowed = 32 * grant.MiB
+	r := open(t, n)
+	r.with(func() {
+		r.limits.Dirty = allowed
+		r.stepLocked()
+	})
+	r.start("writer", spec(600*grant.MiB, "sh", "-ec", "echo ready; until [ -e "+n.File("go")+" ]; do sleep 0.02; done; "+
+		"dd if=/dev/zero of=data bs=200M count=1 iflag=fullblock; : >"+n.File("written")+"; until [ -e "+n.File("end")+" ]; do sleep 0.1; done"))
+	r.hear("writer", "ready")
+	var most grant.Bytes
+	r.with(func() {
+		r.arm(mono.Now().Add(linuxtest.Patience)) // The keeper stays out too.
+		n.Signal("go")
+		linuxtest.Eventually(t, "it has written", func() bool {
+			_, err := os.Stat(n.File("written"))
+			most = max(most, unwritten(t, n.Batch().Leaf("c-writer")))
+			return err == nil
+		})
+	})
+	if most > 2*allowed {
+		t.Errorf("it had %v dirty", most)
+	}
 	n.Signal("end")
 	r.expectEnd("writer", container.Exited, 0)
 }

@@ -179,6 +179,7 @@ func TestALoneContainerIsCountedAsDeniedToo(t *testing.T) {
 
 func TestThreeKillsHaveThreeReasons(t *testing.T) {
 	n := newNode(t, 2)
+	n.Containers.Volume.Exactly = 640 * grant.MiB
 	r := open(t, n)
 	r.start("a", spec(64*grant.MiB, linuxtest.Load("hold=200Mi")...))
 	r.expectEnd("a", container.OverMemory, 137)

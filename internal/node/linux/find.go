@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/driver/exec"
 	"sublet.example/sublet/internal/node/host"
+	terms "sublet.example/sublet/internal/service"
 	"sublet.example/sublet/mono"
 )
 
@@ -42,17 +44,25 @@ type Findings struct {
 	holds []hold // Of the services that are held.
 }
 
+// Find makes findings a Source of themselves.
+func (f Findings) Find() (Findings, error) { return f, nil }
+
 // Found is one replica of a service.
 type Found struct {
 	Cgroup   string // Its path beneath the node's parent group. Empty if it is placed here, and has no cgroup yet.
 	Name     string
 	Workload string // Shared with its successors.
 	Request  grant.Resources
-	Probe    Probe `json:"-"`          // Optional.
-	RealTime bool  `json:",omitempty"` // It has opted in to real-time priority.
+	Probe    Probe         `json:"-"`          // Optional.
+	RealTime bool          `json:",omitempty"` // It has opted in to real-time priority.
+	Stated   *terms.Stated `json:"-"`          // As in [host.Service].
+	Host     string        `json:"-"`          // The address that it listens on, if that is known.
 
 	held bool
 	own  grant.MilliCPU // The CPUs that it has to itself, which are no part of the node's capacity.
+	// inner is the indexes of the services whose cgroups lie in this one's, at any depth. It is what they leave of its cgroup.
+	inner     []int
+	processes processes
 }
 
 // key tells a replica from the others.
@@ -84,6 +94,18 @@ type Probe interface {
 	Latency(now mono.Time) (p99, target time.Duration)
 }
 
+// Lagger is a Probe that may cover more than the last second.
+type Lagger interface {
+	// Lags is [host.Service.P99Lags]. It must not wait.
+	Lags() bool
+}
+
+// Lags reports whether a probe, which may be nil, lags.
+func Lags(p Probe) bool {
+	l, ok := p.(Lagger)
+	return ok && l.Lags()
+}
+
 const (
 	findEvery = time.Second
 	// findingsLast is how long findings stand without being confirmed.
@@ -96,6 +118,8 @@ type finder struct {
 	sources []Source
 	dir     runDir // Where hooks wait. Empty for a finder that only looks on.
 	named   []hold // The services that hooks have named, for as long as they have cgroups.
+	census  censusTaker
+	board   usherBoard // The ushers know each service before a sample has it.
 	latest  atomic.Pointer[search]
 }
 
@@ -103,6 +127,15 @@ type search struct {
 	found *Findings
 	at    mono.Time // When found was.
 	err   error     // Of the searches since.
+}
+
+// Search returns what an agent would find on a node now. It changes nothing.
+func Search(scope Scope, sources []Source) (*Findings, error) {
+	f := &finder{scope: scope, sources: sources}
+	if err := f.search(); err != nil {
+		return nil, err
+	}
+	return f.findings()
 }
 
 // search asks every source once.
@@ -123,28 +156,58 @@ func (f *finder) search() error {
 			}
 			return err
 		}
-		for _, s := range found.Services {
-			if s.Cgroup != "" {
-				s.Cgroup = path.Join(".", s.Cgroup)
-			}
-			if s.Cgroup == "" || taken.add(s.Cgroup) {
-				all.Services = append(all.Services, s)
-			}
-		}
+		all.Services = append(all.Services, f.unclaimed(found.Services, taken)...)
 		all.Floor, all.Closed, all.Hooked = all.Floor.max(found.Floor), cmp.Or(all.Closed, found.Closed), all.Hooked+found.Hooked
 		all.Unhooked, all.Watch, all.rules = append(all.Unhooked, found.Unhooked...), append(all.Watch, found.Watch...), append(all.rules, found.rules...)
 	}
 	if err := f.addNamed(all, holds, taken); err != nil {
 		return err
 	}
+	nest(all.Services)
+	f.census.fill(f.scope.Parent, all.Services, len(holds) > 0)
 	var err error
 	if all.reach, err = findReach(f.scope, all.Services); err != nil {
 		all.Closed = cmp.Or(all.Closed, "reading the machine's CPUs: "+err.Error())
 	}
 	all.Closed = cmp.Or(all.Closed, all.reach.closed())
 	all.mark(holds)
+	f.board.name(f.scope, all.Services)
 	f.latest.Store(&search{found: all, at: mono.Now()})
 	return nil
+}
+
+// unclaimed returns those of one source's services that count, and claims their cgroups. The first to name a cgroup stands, and so
+// does an earlier source for all that lies in its cgroups, as a rule does for the pods that it holds.
+func (f *finder) unclaimed(services []Found, taken claims) (kept []Found) {
+	earlier := maps.Clone(taken)
+	for _, s := range services {
+		if s.Cgroup != "" {
+			s.Cgroup = path.Join(".", s.Cgroup)
+			if taken[s.Cgroup] || earlier.covers(s.Cgroup) || s.Cgroup == "." || within(f.scope.Name, s.Cgroup) {
+				continue
+			}
+			taken.take(s.Cgroup)
+		}
+		kept = append(kept, s)
+	}
+	return kept
+}
+
+// nest notes which services lie in which.
+func nest(services []Found) {
+	index := make(map[string]int, len(services))
+	for i, s := range services {
+		index[s.Cgroup] = i
+	}
+	for i, s := range services {
+		for dir := path.Dir(s.Cgroup); dir != "."; dir = path.Dir(dir) {
+			if outer, ok := index[dir]; ok {
+				services[outer].inner = append(services[outer].inner, i)
+				// Real-time priority goes to all threads beneath a cgroup, and only one service may give or take it.
+				services[i].RealTime = services[i].RealTime && !services[outer].RealTime
+			}
+		}
+	}
 }
 
 // addNamed adds the services that only a hook has told of.
@@ -173,8 +236,9 @@ func MostRequested(group cgroup.Group, capacity grant.Resources) grant.Resources
 func (f *Findings) mark(holds []hold) {
 	for _, h := range holds {
 		matched := false
+		starts := func(i int) bool { return within(h.Cgroup, f.Services[i].Cgroup) }
 		for i := range f.Services {
-			if s := &f.Services[i]; s.Cgroup != "" && (within(h.Cgroup, s.Cgroup) || h.Name != "" && within(s.Cgroup, h.Cgroup)) {
+			if s := &f.Services[i]; s.Cgroup != "" && (starts(i) && !slices.ContainsFunc(s.inner, starts) || h.Name != "" && within(s.Cgroup, h.Cgroup)) {
 				s.held, matched = true, true
 			}
 		}
@@ -204,21 +268,22 @@ type claims map[string]bool
 
 // add takes a path, unless it is, holds or lies in one that is taken.
 func (c claims) add(p string) bool {
-	if _, overlaps := c[p]; overlaps {
+	if _, overlaps := c[p]; overlaps || c.covers(p) {
 		return false
 	}
-	var above []string
-	for dir := p; dir != "."; {
-		if dir = path.Dir(dir); c[dir] {
-			return false
-		}
-		above = append(above, dir)
-	}
-	for _, dir := range above {
-		c[dir] = false
-	}
-	c[p] = true
+	c.take(p)
 	return true
+}
+
+// covers reports whether a path is taken, or lies in one that is.
+func (c claims) covers(p string) bool { return c[p] || p != "." && c.covers(path.Dir(p)) }
+
+func (c claims) take(p string) {
+	for c[p] = true; p != "."; {
+		if p = path.Dir(p); !c[p] {
+			c[p] = false
+		}
+	}
 }
 
 // Observer reads a node and changes nothing on it. One goroutine at a time calls it.

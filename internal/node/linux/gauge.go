@@ -246,7 +246,7 @@ func (g *gauge) sample(s *host.Sample, found *Findings) error {
 	}
 	var servicesCPU time.Duration
 	var servicesMemory grant.Bytes
-	s.Services, servicesCPU, servicesMemory = g.services.read(t.at, found, s.Services[:0])
+	s.Services, servicesCPU, servicesMemory = g.services.read(&t, found, s.Services[:0])
 	if g.started {
 		batch := max(0, t.batchCPU-g.last.batchCPU)
 		g.batchStalled += max(0, t.batchStalled-g.last.batchStalled)
@@ -259,7 +259,7 @@ func (g *gauge) sample(s *host.Sample, found *Findings) error {
 	g.last, g.started = t, true
 
 	s.At, s.Unix, s.Capacity = t.at, time.Now().Unix(), g.capacity
-	s.Unannounced, s.Hooked = found.unannounced(s.Capacity), found.Hooked
+	s.Unannounced, s.Hooked = found.unannounced(s.Capacity).Beyond(g.services.awaited(found.Unhooked)), found.Hooked
 	s.OtherCPU, s.OtherMemory = g.otherCPU, max(0, t.rest()-servicesMemory)
 	s.OtherMemory += min(g.barred.memory, max(0, g.capacity.Memory-t.rest()-t.batch.Used))
 	s.BatchCPU, s.BatchStalled, s.BatchMemory = g.batchCPU, g.batchStalled, t.batch.Used

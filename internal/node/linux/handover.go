@@ -74,6 +74,7 @@ type keptServices struct {
 func newKeptServices(s site) *keptServices {
 	k := &keptServices{finder: finder{scope: s.Scope, dir: s.dir, sources: []Source{inherited{s}}}}
 	k.latest.Store(&search{found: &Findings{}})
+	_ = k.board.open(s.dir) // Then it goes by none.
 	return k
 }
 
@@ -85,6 +86,7 @@ func (k *keptServices) sample(s *host.Sample, floor Floor, read func(*host.Sampl
 	found := k.latest.Load().found
 	found.Floor = floor
 	err := read(s, found)
+	s.Ushers = k.board.step(mono.Now())
 	k.saw(found, err)
 	return err
 }

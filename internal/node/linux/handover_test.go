@@ -22,7 +22,7 @@ func TestAReleasedListOfServicesAndHoldOpen(t *testing.T) {
 		}
 	}
 	parent := cgroup.Group{V2: true, Dirs: map[cgroup.Controller]string{cgroup.Memory: tree}}
-	kept := newKeptServices(site{Scope: Scope{Parent: parent, Name: "sublet"}})
+	kept := newKeptServices(site{Scope: Scope{Parent: parent, Name: "sublet"}, dir: runDir(t.TempDir())})
 	kept.sources = []Source{inherited{site{Scope: kept.scope, dir: dir}}}
 	if err := kept.search(); err != nil {
 		t.Fatal(err)
@@ -32,7 +32,7 @@ func TestAReleasedListOfServicesAndHoldOpen(t *testing.T) {
 	want := []Found{
 		{Cgroup: "system.slice/web@1.service", Name: "web@1.service", Workload: "web", Request: web},
 		{Name: "shop/api-0", Workload: "shop/StatefulSet/api", Request: pod},
-		{Cgroup: "system.slice/web@2.service", Name: "web@2.service", Workload: "web", Request: web}, // It came later.
+		{Cgroup: "system.slice/web@2.service", Name: "web@2.service", Workload: "web", Request: web, Host: "127.0.0.1"}, // It came later.
 	}
 	if !reflect.DeepEqual(found.Services, want) || found.unannounced(web) != pod {
 		t.Errorf("got %+v", found)

@@ -29,13 +29,16 @@ const (
 )
 
 // ThrottlesInsideCalls reports whether this is such a kernel.
-var ThrottlesInsideCalls = sync.OnceValue(func() bool {
+var ThrottlesInsideCalls = sync.OnceValue(func() bool { return KernelBefore(6, 18) })
+
+// KernelBefore reports whether the kernel is older than a release.
+func KernelBefore(wantMajor, wantMinor int) bool {
 	var name unix.Utsname
 	var major, minor int
 	_ = unix.Uname(&name)
 	_, _ = fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor) // An unknown kernel counts as old.
-	return major < 6 || major == 6 && minor < 18
-})
+	return major < wantMajor || major == wantMajor && minor < wantMinor
+}
 
 // stuckWatch looks for stuck threads beside the steps.
 type stuckWatch struct {

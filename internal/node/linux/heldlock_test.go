@@ -12,9 +12,9 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
-	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
+	"sublet.example/sublet/internal/node/reclaim"
 )
 
 // A write holds its file's lock, which stands here for a journal's.
@@ -60,9 +60,9 @@ func TestSqueezedBatchHoldsUpNobodyBehindALockOfTheKernels(t *testing.T) {
 		}
 		return waited
 	}
-	linuxtest.Eventually(t, "the lock is free in time while batch has a core", func() bool { return waitUnder(grant.Core) < envelope.Restore })
+	linuxtest.Eventually(t, "the lock is free in time while batch has a core", func() bool { return waitUnder(grant.Core) < reclaim.Restore })
 	for range 30 { // The write may end before the quota binds.
-		if waited := waitUnder(0); waited > envelope.Restore {
+		if waited := waitUnder(0); waited > reclaim.Restore {
 			t.Fatalf("the service waited %v for the lock", waited)
 		}
 	}

@@ -188,7 +188,7 @@ func TestNoTwoImagesShareAnIDWithEachOtherOrWithTheNode(t *testing.T) {
 		}
 		claim("the namespace, whose owner is charged for its inotify watches,", owner)
 		for _, name := range []string{"app/setuid", "home/app/tool"} {
-			info, err := os.Stat(filepath.Join(n.StateDir, "scratch", string(id), "upper", name))
+			info, err := os.Stat(filepath.Join(r.h.ScratchOf(id), "upper", name))
 			if err != nil {
 				t.Fatal(err)
 			}

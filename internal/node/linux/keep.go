@@ -85,6 +85,8 @@ func runHelper(args []string) {
 		collapse.Main()
 	case len(args) == 2 && args[0] == decoy.Arg:
 		decoy.Main(args[1])
+	case len(args) > 0 && args[0] == ushersArg:
+		os.Exit(ushersMain(args[1:]))
 	case len(args) == 3 && args[0] == scratch.DiskWatchdogArg:
 		exec.RunDiskWatchdog(args[1], args[2])
 	default:
@@ -225,6 +227,7 @@ func (k *keeperShell) serve() error {
 	}
 	defer watch.Close()
 	node := &keptNode{site: site, services: newKeptServices(site)}
+	defer node.services.board.close()
 	if node.enforcer, err = newEnforcer(site.Scope, "/proc/self/exe"); err != nil {
 		return err
 	}
@@ -255,7 +258,7 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 			last = readArmed(watch, last)
 		}
 		now := mono.Now()
-		guard.Step(now, now.Sub(last.Beat) > envelope.Patience)
+		guard.Step(now, now.Sub(last.Beat) > envelope.AgentTimeout)
 		node.table.SetExpiry(last.LeaseStart.Add(last.Lease.Expiry))
 		if node.floor = last.Floor; last.WakeAt == 0 { // The agent set no alarm, and what it last read must not pass for a surge from nothing.
 			last.Used = never
@@ -277,6 +280,7 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		if k.transient && (unneeded || !acting && k.hasHeir(now)) {
 			return nil
 		}
+		ticker.Reset(max(time.Millisecond, keeper.NextStep(now, &last.Watch).Sub(mono.Now())))
 		select {
 		case <-ticker.C:
 			woken = false

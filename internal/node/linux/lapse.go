@@ -32,7 +32,7 @@ func (l *lapses) note(w host.Watch, now mono.Time) {
 // lapsed reports whether the lease has run out, or its hold has ended and the agent is silent.
 func (l *lapses) lapsed(now mono.Time) bool {
 	w := &l.watch
-	return w.LeaseStart != 0 && (now.Sub(w.LeaseStart) >= w.Lease.Expiry || now >= w.HoldEnd() && now.Sub(w.Beat) > envelope.Patience)
+	return w.LeaseStart != 0 && (now.Sub(w.LeaseStart) >= w.Lease.Expiry || now >= w.HoldEnd() && now.Sub(w.Beat) > envelope.AgentTimeout)
 }
 
 // since returns an error if there has been a lapse since a container was admitted.

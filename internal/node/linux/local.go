@@ -38,6 +38,9 @@ type localState struct {
 	closed string
 	disk   scratch.Room
 	floor  Floor // With the reserve of disk space.
+
+	scratch  scratch.Room // Where scratch space is.
+	onVolume bool
 }
 
 // SwitchOff sets or clears a node's off switch. An agent that runs sees it within a second.
@@ -89,8 +92,16 @@ func ReadDisk(dir string) (scratch.Room, error) {
 // nextLook returns how long the disk may go unwatched. In that time batch can take only half of what is left above half of the reserve,
 // where all of it would have to go.
 func (s *localState) nextLook(reserve grant.Bytes) time.Duration {
-	bytes := float64(s.disk.Bytes-s.floor.Disk+reserve/2) / float64(fastestFill)
-	files := float64(s.disk.Files-(s.floor.leastFiles()+s.floor.Files)/2) / fastestFiles
+	look := lookWithin(s.disk, s.floor, reserve)
+	if s.onVolume {
+		look = min(look, lookWithin(s.scratch, Floor{Disk: reserve}, reserve))
+	}
+	return look
+}
+
+func lookWithin(free scratch.Room, floor Floor, reserve grant.Bytes) time.Duration {
+	bytes := float64(free.Bytes-floor.Disk+reserve/2) / float64(fastestFill)
+	files := float64(free.Files-(floor.leastFiles()+floor.Files)/2) / fastestFiles
 	return time.Duration(min(min(bytes, files)/2, localEvery.Seconds()) * float64(time.Second))
 }
 
@@ -123,6 +134,11 @@ func SameDisk(a, b string) bool {
 	return err == nil && first.Device == second.Device
 }
 
+func (h *Host) diskFloor() grant.Bytes {
+	found, _ := h.finder.findings() // Old ones will do.
+	return found.Floor.Disk
+}
+
 // checkDisks notes the room for scratch space, and says why all of batch must leave, if a disk is too short for it to stay.
 func (h *Host) checkDisks(state *localState) (closed string) {
 	dir, reserve := h.cfg.StateDir, h.cfg.DiskReserve
@@ -130,7 +146,7 @@ func (h *Host) checkDisks(state *localState) (closed string) {
 	if err != nil {
 		return err.Error()
 	}
-	state.disk = free
+	state.disk, state.scratch = free, free
 	reopening, margin := scratch.Room{Bytes: reserve / 4, Files: filesReserve}, scratch.Room{}
 	last := h.local.Load()
 	wasOpen := last == nil || last.closed == ""
@@ -140,17 +156,28 @@ func (h *Host) checkDisks(state *localState) (closed string) {
 	need := Floor{Disk: state.floor.Disk + margin.Bytes, Files: state.floor.Files + margin.Files}
 	h.driver.NoteRoom(free.Bytes - need.Disk)
 	closed = need.diskBreach(dir, free)
+	volume := h.driver.Disk().Volume()
+	inVolume, noVolume := ReadDisk(volume)
+	if noVolume == nil {
+		state.scratch, state.onVolume = inVolume, true
+	}
+	if state.onVolume && closed == "" {
+		dir, free, need = volume, inVolume, Floor{Disk: reserve + margin.Bytes, Files: margin.Files}
+		closed = need.diskBreach("batch's scratch space", free)
+	}
 	if wasOpen {
 		least := scratch.Room{Bytes: need.Disk, Files: need.leastFiles()}
 		slack := scratch.Room{Bytes: reserve / 2, Files: (least.Files - need.Files) / 2}
 		reread := func() (scratch.Room, error) { return ReadDisk(dir) }
-		if h.driver.EvictForDisk(scratch.Reading{Free: free, Least: least, Slack: slack, Reread: reread}) {
+		now := scratch.Reading{Free: free, Least: least, Slack: slack, OfVolume: dir == volume, Reread: reread}
+		if now.OfVolume == state.onVolume && h.driver.EvictForDisk(now) { // No eviction from a volume gives the disk beneath it any room.
 			closed = ""
 		} else if closed != "" {
 			h.driver.NoteShortage(free.Files < least.Files, reopening)
 		}
 	}
-	if h.cfg.ImageDir != "" && !SameDisk(h.cfg.ImageDir, dir) { // A pull onto a full disk would fail its task for good.
+	defer func() { h.driver.Disk().NoteClosed(closed != "") }()
+	if h.cfg.ImageDir != "" && !SameDisk(h.cfg.ImageDir, h.cfg.StateDir) { // A pull onto a full disk would fail its task for good.
 		images := Floor{Disk: reserve + margin.Bytes, Files: margin.Files}
 		closed = cmp.Or(closed, images.Breach(Nearest(h.cfg.ImageDir)))
 	}

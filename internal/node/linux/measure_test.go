@@ -54,6 +54,7 @@ func TestBatchStartsAndExitsDoNotMoveTheRestOfTheMachine(t *testing.T) {
 
 func TestCleanCacheIsNotUse(t *testing.T) {
 	n := newNode(t, 2)
+	n.Containers.Volume.Exactly = 640 * grant.MiB
 	needsDisk(t)
 	web := n.Service("web", "hold=64Mi", "say", "await="+n.File("grow"), "hold=640Mi", "say")
 	web.Heard()
@@ -132,10 +133,12 @@ func TestServicesComeAndGo(t *testing.T) {
 		return strings.Join(all, "; ")
 	}
 	r.until("each counts once, under its first rule", func() bool {
-		return describe() == "db.service requests 1 cores, 200Mi; web@1.service requests 0.5 cores, 100Mi"
+		return describe() == "db.service requests 1 cores, 200Mi; system.slice requests 1 cores, 1.0Gi; web@1.service requests 0.5 cores, 100Mi"
 	})
 	web.Stop()
-	r.until("one has gone", func() bool { return describe() == "db.service requests 1 cores, 200Mi" })
+	r.until("one has gone", func() bool {
+		return describe() == "db.service requests 1 cores, 200Mi; system.slice requests 1 cores, 1.0Gi"
+	})
 }
 
 func TestPressureShowsAServiceWaiting(t *testing.T) {
@@ -206,4 +209,23 @@ func TestTheWholeMachineIsReadWithoutPrivileges(t *testing.T) {
 	if err != nil || s.OtherMemory <= 0 || s.OtherMemory >= s.Capacity.Memory || s.Capacity.CPU < grant.Core || s.MemoryFloor != grant.GiB {
 		t.Errorf("%+v, %v", s, err)
 	}
+}
+
+func TestAStoppedServiceClaimsItsRequestOnce(t *testing.T) {
+	n := newNode(t, 1)
+	web, request := n.Service("web.service", "say"), grant.Resources{CPU: 500, Memory: 100 * grant.MiB}
+	web.Heard()
+	r := open(t, n, linux.Rule{Unit: "web.service", Name: "shop", Request: request})
+	r.until("the service is seen", func() bool { return len(r.sample.Services) == 1 })
+	web.Stop()
+	r.until("it is forgotten", func() bool {
+		claimed := r.sample.Unannounced
+		for _, s := range r.sample.Services {
+			claimed = claimed.Add(s.Request)
+		}
+		if claimed != request {
+			t.Errorf("it may claim %v", claimed)
+		}
+		return t.Failed() || len(r.sample.Services) == 0
+	})
 }

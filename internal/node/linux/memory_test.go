@@ -162,6 +162,7 @@ func TestAVictimThatAnotherProgramFrozeIsMadeToDie(t *testing.T) {
 // trimmed starts a container that writes a file before the given steps, and waits until batch is down to 128 MiB of cache.
 func trimmed(t *testing.T, n *linuxtest.Node, size string, steps ...string) *rig {
 	needsDisk(t)
+	n.Containers.Volume.Exactly = 640 * grant.MiB
 	r := open(t, n)
 	r.with(func() { r.limits.Cache = 128 * grant.MiB })
 	r.load("a", 900*grant.MiB, append([]string{"cold=" + size, "say=ready"}, steps...)...)

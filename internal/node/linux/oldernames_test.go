@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
@@ -33,10 +34,14 @@ func TestNamesAreDroppedOnAnOlderCgroupV2(t *testing.T) {
 	if err != nil || before < 62*grant.MiB {
 		t.Skipf("this kernel keeps few missing names: %v, %v", before, err)
 	}
-	stuck := cgroup.Group{V2: true, Dirs: map[cgroup.Controller]string{cgroup.Memory: dir}}.DropNames(0, func() bool { return false })
-	if now, err := grant.ParseBytes(readFile(filepath.Join(dir, "memory.current"))); err != nil || stuck || now > before-20*grant.MiB {
-		t.Errorf("it held %v, and now %v (%v); stuck: %t", before, now, err, stuck)
+	older, began := cgroup.Group{V2: true, Dirs: map[cgroup.Controller]string{cgroup.Memory: dir}}, time.Now()
+	if older.DropNames(0, func() bool { return time.Since(began) > linuxtest.Patience }) || time.Since(began) > linuxtest.Patience {
+		t.Errorf("after %v, the drop says that they are stuck, or has not ended by itself", time.Since(began))
 	}
+	linuxtest.Eventually(t, "the kernel has freed what was dropped", func() bool { // The rig drops none by itself.
+		now, err := grant.ParseBytes(readFile(filepath.Join(dir, "memory.current")))
+		return err == nil && now <= before-20*grant.MiB
+	})
 	r.Signal("go")
 	r.hear("a", "grown")
 }

@@ -59,6 +59,12 @@ func (n *podNode) GiveNotice(_ context.Context, _, name, _ string, why container
 
 func (*podNode) RunsOnce(string) (bool, error) { return false, nil }
 
+func (*podNode) VouchForRuns(context.Context, string, []string) error { return nil }
+
+func (*podNode) Waits(string) []kubelet.Wait { return nil }
+
+func (*podNode) DiskLimits(string) kubelet.DiskLimits { return kubelet.DiskLimits{} }
+
 func (*podNode) RecordLastOutput(_ context.Context, _, _, _, _ string) error { return nil }
 
 func (n *podNode) must(err error) {

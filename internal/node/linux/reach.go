@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
+	"strings"
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
@@ -20,7 +22,7 @@ type reach struct {
 }
 
 // findReach leaves out what is offline or isolated, the CPUs that a service has to itself with the other threads of their
-// cores, and the memory nodes that a service is bound to.
+// cores, those that the kubelet keeps its pods off, and the memory nodes that a service is bound to.
 func findReach(s Scope, services []Found) (r reach, err error) {
 	if r.allCPUs, err = s.cpus(); err != nil {
 		return r, err
@@ -29,7 +31,11 @@ func findReach(s Scope, services []Found) (r reach, err error) {
 	if r.cpus = r.allCPUs.Without(isolated); len(r.cpus) == 0 && s.confined() { // The node was made of them on purpose.
 		r.cpus = r.allCPUs
 	}
-	taken, takenErr := cgroup.WholeCores(r.findOwn(s, services))
+	pinned := r.findPinned(s, services)
+	taken, takenErr := cgroup.WholeCores(findOwn(services, pinned))
+	if pool := sharedPool(services, pinned); len(pool) > 0 {
+		r.cpus = r.cpus.Within(pool)
+	}
 	r.cpus = r.cpus.Without(taken)
 	return r, cmp.Or(err, takenErr, r.findMems(s, services))
 }
@@ -49,28 +55,66 @@ func (s Scope) cpus() (cgroup.Set, error) {
 	return cpus, cmp.Or(err, effectiveErr)
 }
 
-// findOwn returns the CPUs that services have to themselves, and notes them in each. That is a cpuset which is no larger than its
-// service's request, and which no other service is pinned to. The kubelet pins all other pods to one shared pool, which is lent.
-func (r *reach) findOwn(s Scope, services []Found) (taken cgroup.Set) {
-	pinned, users := make([][]cgroup.Set, len(services)), map[int]int{}
+// findPinned returns each service's cpusets that leave out some of the CPUs, but not those of its inner services.
+func (r *reach) findPinned(s Scope, services []Found) [][]cgroup.Set {
+	pinned := make([][]cgroup.Set, len(services))
 	for i, v := range services {
 		if v.Cgroup != "" {
 			pinned[i] = s.Parent.Child(v.Cgroup).Pinned(cgroup.CPUs, r.cpus)
 		}
-		for _, cpu := range union(pinned[i]) {
+	}
+	for i, v := range services {
+		for _, in := range v.inner {
+			pinned[i] = slices.DeleteFunc(pinned[i], func(set cgroup.Set) bool { return slices.Equal(set, union(pinned[in])) })
+		}
+	}
+	return pinned
+}
+
+// findOwn returns the CPUs that services have to themselves, and notes them in each. That is a cpuset which is no larger than its
+// service's request, and which no other service is pinned to.
+func findOwn(services []Found, pinned [][]cgroup.Set) (taken cgroup.Set) {
+	users := map[int]int{}
+	for _, sets := range pinned {
+		for _, cpu := range union(sets) {
 			users[cpu]++
 		}
 	}
 	for i, v := range services {
 		var own cgroup.Set
 		for _, set := range pinned[i] {
-			if len(set) <= int(math.Ceil(v.Request.CPU.Cores())) && !slices.ContainsFunc(set, func(cpu int) bool { return users[cpu] > 1 }) {
+			if v.mayOwn(set) && !slices.ContainsFunc(set, func(cpu int) bool { return users[cpu] > 1 }) {
 				own = own.With(set)
 			}
 		}
 		services[i].own, taken = cores(own), taken.With(own)
 	}
 	return taken
+}
+
+func (f *Found) mayOwn(cpus cgroup.Set) bool {
+	return len(cpus) <= int(math.Ceil(f.Request.CPU.Cores()))
+}
+
+var podRoot = regexp.MustCompile(`^(kubepods|(.+-)?kubepods\.slice)$`)
+
+// IsPodRoot reports whether a cgroup's name is that of the kubelet's own tree.
+func IsPodRoot(name string) bool { return podRoot.MatchString(name) }
+
+// HoldsPods reports whether a cgroup's path or pattern leads into that tree.
+func HoldsPods(pattern string) bool {
+	return slices.ContainsFunc(strings.Split(pattern, "/"), IsPodRoot)
+}
+
+// sharedPool returns the CPUs that the kubelet holds its other pods to, if it does: the cpusets that are larger than their pods' requests.
+// With strict-cpu-reservation those leave out the reserved CPUs, whose idle time would otherwise stand in for the pods' spare cores.
+func sharedPool(services []Found, pinned [][]cgroup.Set) (pool cgroup.Set) {
+	for i, v := range services {
+		if sets := slices.DeleteFunc(slices.Clone(pinned[i]), v.mayOwn); len(sets) > 0 && HoldsPods(v.Cgroup) {
+			pool = pool.With(union(sets))
+		}
+	}
+	return pool
 }
 
 // findMems keeps batch off the memory nodes that a service is bound to. It could run short there while the machine shows room.
@@ -86,9 +130,8 @@ func (r *reach) findMems(s Scope, services []Found) error {
 	r.mems = r.allMems
 	for _, v := range services {
 		if v.Cgroup != "" {
-			group := s.Parent.Child(v.Cgroup)
-			r.mems = r.mems.Without(union(group.Pinned(cgroup.Mems, r.allMems)))
-			if bound := group.BoundByPolicy(); len(r.allMems.Without(bound)) > 0 {
+			r.mems = r.mems.Without(union(s.Parent.Child(v.Cgroup).Pinned(cgroup.Mems, r.allMems)))
+			if bound := v.processes.bound; len(r.allMems.Without(bound)) > 0 {
 				r.mems = r.mems.Without(bound)
 			}
 		}
@@ -117,12 +160,6 @@ func (r *reach) closed() string {
 		return fmt.Sprintf("a service is bound to each of the memory nodes %v", r.allMems)
 	}
 	return ""
-}
-
-// WhyClosed says why a node with these services has nothing to lend, if that is so.
-func WhyClosed(s Scope, services []Found) (string, error) {
-	r, err := findReach(s, services)
-	return r.closed(), err
 }
 
 // Confine holds a group to the CPUs and the memory nodes that batch may use now.

@@ -102,6 +102,17 @@ func TestASharedPoolOfCPUsIsLent(t *testing.T) {
 	r.hasCPUs(all)
 }
 
+func TestCPUsThatTheKubeletKeepsItsPodsOffAreNoCapacity(t *testing.T) {
+	n, all, _ := twoCores(t)
+	makeParent(t, n, "kubepods")
+	makeParent(t, n, "kubepods/pod")
+	n.Service("kubepods/pod/sandbox", "say").Heard() // The kubelet pins only the containers.
+	pinned(t, n, "kubepods/pod/app", cgroup.CPUs, all[1:])
+	pod := linux.Found{Cgroup: "kubepods/pod"} // It requests no CPU.
+	r := openWith(t, n, linux.Findings{Services: []linux.Found{pod}})
+	r.hasCPUs(all[1:])
+}
+
 func TestANodeWhoseCPUsAreAllTakenIsClosed(t *testing.T) {
 	n, all, _ := twoCores(t)
 	pinned(t, n, "pod-a", cgroup.CPUs, all[:1])

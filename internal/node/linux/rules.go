@@ -172,6 +172,7 @@ func matching(units []string, rule Rule) (matches []string) {
 
 func (r *Rules) service(rule Rule, where string) Found {
 	f := Found{Cgroup: where, Name: where, Workload: cmp.Or(rule.Name, rule.Pattern()), Request: rule.Request, Probe: rule.Probe, RealTime: rule.RealTime}
+	f.Host = "127.0.0.1"
 	if rule.Unit != "" {
 		f.Name = path.Base(where)
 	}

@@ -22,7 +22,7 @@ func TestAWatchReadsBackAndKeepsItsFirstPartAsVersion1HasIt(t *testing.T) {
 	a.Used, a.WakeAt, a.Unseen = 3*grant.GiB, 4*grant.GiB, grant.GiB
 	a.GoneBy, a.Sharing.Patience = 18e9, time.Hour
 	a.Sharing.Surge, a.SurgedAt = grant.Surge{CPUPercent: 90, Growth: grant.GiB}, 5e9
-	a.WaitedAt = 6e9
+	a.WaitedAt, a.Sharing.Growing, a.Ushered = 6e9, true, true
 	b := a.encode()
 	for release, words := range map[string]int{"0.2.0": alarmWords, "0.3.0": goneByWords} {
 		if sample, _ := os.ReadFile("testdata/" + release + "/watch"); string(sample) != string(b[:words*wordSize]) {
@@ -32,10 +32,15 @@ func TestAWatchReadsBackAndKeepsItsFirstPartAsVersion1HasIt(t *testing.T) {
 	if got, ok := b.decode(); !ok || got != a || string(b[:len(saved)]) != string(saved) {
 		t.Errorf("got %+v from %x; want %+v", got, b, a)
 	}
+	clear(b[waitedWords*wordSize:])
+	a.Sharing.Growing, a.Ushered = false, false
+	if got, _ := b.decode(); got != a {
+		t.Errorf("as 0.5.0 writes it, got %+v; want %+v", got, a)
+	}
 	clear(b[surgeWords*wordSize:])
 	a.WaitedAt = 0
 	if got, _ := b.decode(); got != a {
-		t.Errorf("without its last part, got %+v; want %+v", got, a)
+		t.Errorf("without its last two parts, got %+v; want %+v", got, a)
 	}
 }
 

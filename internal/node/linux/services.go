@@ -28,7 +28,9 @@ type serviceSet struct {
 	parent    cgroup.Group
 	found     *Findings // What list was last reconciled with.
 	list      []*service
+	inOut     []*service // Those that are listed, each before any that it lies in.
 	instances uint64
+	unowned   unownedCache
 
 	opening  offload.Call[map[string]opened] // By cgroup.
 	counting offload.Call[throttleCount]
@@ -60,11 +62,20 @@ type service struct {
 	pressure      pressure
 	working       workingSet
 	rate          float64 // In cores, over about the last second.
+
+	// These are of the last reading: the time since the one before, the CPU time in that, and the memory. [service.count] takes
+	// out what its inner services used.
+	span, ran time.Duration
+	usage     cgroup.Usage
+	ahead     time.Duration // How far their CPU time has seemed to exceed the whole cgroup's.
+	nested    bool          // It holds another service, or lies in one.
+	inside    []*service    // Those of inner.
 }
 
 // read appends each service's reading to out. It also returns the CPU time that they were seen to use since the last
 // call, and the memory that they are seen to hold. What it can't see of a service stays with the rest of the machine.
-func (set *serviceSet) read(now mono.Time, found *Findings, out []host.Service) (_ []host.Service, cpu time.Duration, memory grant.Bytes) {
+func (set *serviceSet) read(t *totals, found *Findings, out []host.Service) (_ []host.Service, cpu time.Duration, memory grant.Bytes) {
+	now := t.at
 	if found != set.found {
 		set.reconcile(found)
 	}
@@ -72,6 +83,10 @@ func (set *serviceSet) read(now mono.Time, found *Findings, out []host.Service) 
 		set.readOne(now, s)
 	}
 	set.openAll(now, cgroup.OpenWithin)
+	for _, s := range set.inOut {
+		s.count(now)
+	}
+	set.unowned.share(t, set.list, found.Floor.CountsActiveCache)
 	set.list = slices.DeleteFunc(set.list, func(s *service) bool {
 		switch {
 		case s.meter != nil:
@@ -85,14 +100,26 @@ func (set *serviceSet) read(now mono.Time, found *Findings, out []host.Service) 
 			s.readAt, s.reading = 0, host.Service{Instance: set.instances}
 		}
 		s.reading.Name, s.reading.Workload, s.reading.Request, s.reading.Held = s.Name, s.Workload, s.Request, s.held && s.listed
-		s.reading.Request.CPU = max(0, s.Request.CPU-s.own)
+		s.reading.Request.CPU, s.reading.Stated = max(0, s.Request.CPU-s.own), s.Stated
 		if s.reading.P99, s.reading.P99Target = 0, 0; s.Probe != nil {
 			s.reading.P99, s.reading.P99Target = s.Probe.Latency(now)
 		}
+		s.reading.P99Lags = Lags(s.Probe)
 		out = append(out, s.reading)
 		return false
 	})
 	return out, cpu, memory
+}
+
+// awaited returns the requests of the lingering services that could start again unannounced. Those must not count twice.
+func (set *serviceSet) awaited(absent []Unhooked) (sum grant.Resources) {
+	for _, u := range absent {
+		same := func(s *service) bool { return !s.listed && (s.Name == u.Name || s.Workload == u.Name) }
+		if i := slices.IndexFunc(set.list, same); i >= 0 && !HasWildcard(u.Name) {
+			sum = sum.Add(set.list[i].reading.Request.Min(u.Request))
+		}
+	}
+	return sum
 }
 
 // prepare opens the services' files before the first step, which would not wait long for them.
@@ -108,14 +135,22 @@ func (set *serviceSet) reconcile(found *Findings) {
 	for _, s := range set.list {
 		known[s.key()], s.listed = s, false
 	}
+	set.inOut = set.inOut[:0]
 	for _, f := range found.Services {
 		s := known[f.key()]
 		if s == nil {
 			s = &service{}
 			set.list = append(set.list, s)
 		}
-		s.Found, s.listed, s.untried = f, true, true
+		s.Found, s.listed, s.untried, s.nested, s.inside = f, true, true, false, nil
+		set.inOut = append(set.inOut, s)
 	}
+	for _, s := range set.inOut {
+		for _, i := range s.inner {
+			s.inside, s.nested, set.inOut[i].nested = append(s.inside, set.inOut[i]), true, true
+		}
+	}
+	slices.SortStableFunc(set.inOut, func(a, b *service) int { return cmp.Compare(len(a.inner), len(b.inner)) })
 	for _, s := range set.list {
 		if !s.listed {
 			s.close()
@@ -151,7 +186,7 @@ func (set *serviceSet) openAll(now mono.Time, within time.Duration) {
 			continue
 		}
 		delete(all, s.Cgroup)
-		next := service{Found: s.Found, listed: true, meter: o.meter, rate: s.rate, pressure: pressure{throttles: o.throttles}}
+		next := service{Found: s.Found, listed: true, nested: s.nested, inside: s.inside, meter: o.meter, rate: s.rate, pressure: pressure{throttles: o.throttles}}
 		if s.untried = false; set.readOne(now, &next) {
 			set.instances++
 			next.reading.Instance = set.instances
@@ -196,7 +231,7 @@ func (set *serviceSet) readOne(now mono.Time, s *service) (ok bool) {
 		return false
 	}
 	slack := memorySlack
-	if now.Sub(s.statAt) >= statEvery || s.working.refaulting() {
+	if now.Sub(s.statAt) >= statEvery || s.working.refaulting() || s.nested { // A difference needs two readings of one time.
 		slack, s.statAt = -1, now
 	}
 	cpu, cpuErr := s.meter.CPU()
@@ -206,21 +241,40 @@ func (set *serviceSet) readOne(now mono.Time, s *service) (ok bool) {
 		s.close()
 		return false
 	}
-	switch {
-	case s.own > 0: // Whatever it does on batch's CPUs counts with the rest of the machine.
+	if s.own > 0 { // Whatever it does on batch's CPUs counts with the rest of the machine.
 		stalled = s.pressure.raw
-	case s.readAt != 0:
-		s.step = cpu - s.trueCPU
-	default:
+	}
+	if s.readAt != 0 {
+		s.span, s.ran = now.Sub(s.readAt), cpu-s.trueCPU
+	} else if s.own == 0 {
 		s.counted = cpu
 	}
-	if span := now.Sub(s.readAt); s.readAt != 0 && span > 0 {
-		s.rate += min(1, span.Seconds()) * (float64(s.step)/float64(span) - s.rate)
-	}
-	s.readAt, s.trueCPU, s.counted = now, cpu, s.counted+s.step
-	s.reading.CPU, s.reading.Stalled = s.counted, s.pressure.count(now, stalled, func() (int64, bool) { return set.throttles(s.Cgroup) })
-	s.reading.Memory = s.working.count(now, &memory, s.Request.Memory)
+	s.readAt, s.trueCPU, s.usage = now, cpu, memory
+	s.reading.Stalled = s.pressure.count(now, stalled, func() (int64, bool) { return set.throttles(s.Cgroup) })
 	return true
+}
+
+// count works out the service's own use from the last reading. Its inner services have been counted.
+func (s *service) count(now mono.Time) {
+	if s.meter == nil {
+		return
+	}
+	ran := s.ran - s.ahead
+	for _, in := range s.inside {
+		if in.meter != nil {
+			ran, s.usage = ran-in.ran, s.usage.Without(&in.usage)
+			s.working.refaulted += in.working.fresh
+		}
+	}
+	s.ran, s.ahead = max(0, ran), max(0, -ran)
+	if s.own == 0 {
+		s.step = s.ran
+	}
+	if s.span > 0 {
+		s.rate += min(1, s.span.Seconds()) * (float64(s.step)/float64(s.span) - s.rate)
+	}
+	s.counted += s.step
+	s.reading.CPU, s.reading.Memory = s.counted, s.working.count(now, &s.usage, s.Request.Memory)
 }
 
 // ranElsewhere takes a share off each service's last step, which was on CPUs that batch can't reach. It corrects the readings.

@@ -54,9 +54,12 @@ func (s Scope) Downloads() cgroup.Group {
 	return s.Parent.Only(cgroup.CPU, cgroup.CPUAcct, cgroup.CPUSet, cgroup.Memory, cgroup.PIDs, cgroup.Freezer).Child(s.Name + downloadsSuffix)
 }
 
+// NetworkGroup holds any process that the containers' network needs.
+func (s Scope) NetworkGroup() cgroup.Group { return s.Parent.Child(s.Name + exec.GatewaySuffix) }
+
 // besideBatch returns the other groups in which batch's work is done. On v1 a victim keeps batch's cpuset, and dying has none.
 func (s Scope) besideBatch() []cgroup.Group {
-	return []cgroup.Group{s.Parent.Child(s.Name + exec.GatewaySuffix), s.Downloads(), s.dying()}
+	return []cgroup.Group{s.NetworkGroup(), s.Downloads(), s.dying()}
 }
 
 const dyingSuffix, downloadsSuffix = "-dying", "-pull"

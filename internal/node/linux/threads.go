@@ -30,7 +30,7 @@ func SpareThreads(n int) {
 	started.Wait()
 }
 
-// mostForks is how many the agent may have under way: one for a container, a gateway, a download, a keeper and a systemctl.
+// mostForks is how many the agent may have under way: one for a container, a resolver, a download, a keeper and a systemctl.
 const mostForks = 5
 
 // OutlastForks keeps a fork that blocks from stopping the rest of this process. A fork can wait for seconds, for the lock on mounts or

@@ -23,10 +23,13 @@ type Trial struct {
 	Took time.Duration
 	Idle bool     // The kernel has cpu.idle.
 	IO   []string // The files that lowered batch's IO priority.
+
+	Ushers UsherState // They knew no service, and so moved none.
 }
 
 // RunTrial does all that an agent would, once, in cgroups of its own and in a new folder in dir. It removes both.
 func RunTrial(ctx context.Context, cfg Config, dir string) (t Trial, err error) {
+	cfg.onOwnDisk = CheckOwnDisk(cfg.StateDir) == nil
 	if dir, err = os.MkdirTemp(dir, "sublet-trial"); err != nil {
 		return t, err
 	}
@@ -36,6 +39,7 @@ func RunTrial(ctx context.Context, cfg Config, dir string) (t Trial, err error) 
 		cfg.Scope.CPUs, cfg.Scope.Memory = "", 0 // Leave the limits of a node that is in use as they are.
 	}
 	cfg.Containers.Access.BareCommands = true
+	cfg.Containers.Volume.Exactly, cfg.DiskReserve = 16*grant.MiB, 0 // A node that is in use needs its room.
 	defer func() { err = errors.Join(err, Remove(cfg.Scope, cfg.RunDir, cfg.StateDir), os.RemoveAll(dir)) }()
 	h, err := Open(cfg)
 	if err != nil {
@@ -45,21 +49,31 @@ func RunTrial(ctx context.Context, cfg Config, dir string) (t Trial, err error) 
 	began := time.Now()
 	err = h.runTrial(ctx)
 	t.Took = time.Since(began)
+	for t.Ushers = h.Ushers(); err == nil && t.Ushers.Why == ushersStarting; t.Ushers = h.Ushers() {
+		h.keepOut()
+		err = mono.Sleep(ctx, host.Step/10)
+	}
 	return t, errors.Join(err, h.Close())
 }
 
+const trialWithin = 10 * time.Second
+
+// keepOut keeps the keeper out. If a step came late, it would find no room on a full node, and kill the container.
+func (h *Host) keepOut() {
+	now := mono.Now()
+	h.Arm(host.Watch{Beat: now.Add(trialWithin), LeaseStart: now, Lease: grant.DefaultLease})
+}
+
 func (h *Host) runTrial(ctx context.Context) error {
-	const code, within = 7, 10 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, within)
+	const code = 7
+	ctx, cancel := context.WithTimeout(ctx, trialWithin)
 	defer cancel()
 	spec := &container.Spec{
 		Command: []string{proc.Shell, "-c", "echo ok >/tmp/file && exit " + strconv.Itoa(code)},
 		Request: grant.Resources{CPU: grant.Core, Memory: 64 * grant.MiB},
 	}
 	for started := false; ; started = true {
-		now := mono.Now()
-		// The keeper stays out. If a step came late, it would find no room on a full node, and kill the container.
-		h.Arm(host.Watch{Beat: now.Add(within), LeaseStart: now, Lease: grant.DefaultLease})
+		h.keepOut()
 		if err := errors.Join(h.Sample(new(host.Sample)), h.Enforce(host.Limits{Resources: spec.Request})); err != nil {
 			return err
 		}

@@ -22,36 +22,40 @@ type armed struct {
 }
 
 // On file, an armed is little-endian words: the version, its fields, and a checksum that shows up a torn read. The
-// alarm's fields follow, with a checksum of it all. Then come GoneBy, the terms of sharing and WaitedAt, each in the same way, so
-// that an agent and a keeper of different releases read what both know.
+// alarm's fields follow, with a checksum of it all. Then come GoneBy, the terms of sharing, WaitedAt and two flags, each in
+// the same way, so that an agent and a keeper of different releases read what both know.
 const (
 	watchVersion = 1
 	firstWords   = 12
 	alarmWords   = firstWords + 4
 	goneByWords  = alarmWords + 2
 	surgeWords   = goneByWords + 5
-	watchWords   = surgeWords + 2
+	waitedWords  = surgeWords + 2
+	watchWords   = waitedWords + 3
 	wordSize     = 8
 )
 
 type watchBytes [watchWords * wordSize]byte
 
 func (a armed) encode() (b watchBytes) {
-	var countsActiveCache int64
-	if a.Floor.CountsActiveCache {
-		countsActiveCache = 1
+	flag := func(set bool) int64 {
+		if set {
+			return 1
+		}
+		return 0
 	}
 	for i, word := range [...]int64{
 		watchVersion, int64(a.Beat), int64(a.LeaseStart), int64(a.Lease.Hold), int64(a.Lease.Expiry), int64(a.Reserve),
-		int64(a.Floor.Memory), countsActiveCache, int64(a.Floor.Disk), a.Floor.Files, a.Floor.PIDs,
+		int64(a.Floor.Memory), flag(a.Floor.CountsActiveCache), int64(a.Floor.Disk), a.Floor.Files, a.Floor.PIDs,
 		0, int64(a.Used), int64(a.WakeAt), int64(a.Unseen),
 		0, int64(a.GoneBy),
 		0, int64(a.Sharing.Patience), a.Sharing.Surge.CPUPercent, int64(a.Sharing.Surge.Growth), int64(a.SurgedAt),
 		0, int64(a.WaitedAt),
+		0, flag(a.Sharing.Growing), flag(a.Ushered),
 	} {
 		binary.LittleEndian.PutUint64(b[i*wordSize:], uint64(word))
 	}
-	for _, last := range [...]int{firstWords - 1, alarmWords - 1, goneByWords - 1, surgeWords - 1, watchWords - 1} {
+	for _, last := range [...]int{firstWords - 1, alarmWords - 1, goneByWords - 1, surgeWords - 1, waitedWords - 1, watchWords - 1} {
 		binary.LittleEndian.PutUint64(b[last*wordSize:], uint64(b.checksum(last)))
 	}
 	return b
@@ -72,6 +76,9 @@ func (b *watchBytes) decode() (armed, bool) {
 		Floor: Floor{Memory: grant.Bytes(word(6)), CountsActiveCache: word(7) != 0, Disk: grant.Bytes(word(8)), Files: word(9), PIDs: word(10)},
 	}
 	if word(watchWords-1) == b.checksum(watchWords-1) {
+		a.Sharing.Growing, a.Ushered = word(waitedWords) != 0, word(waitedWords+1) != 0
+	}
+	if word(waitedWords-1) == b.checksum(waitedWords-1) {
 		a.WaitedAt = mono.Time(word(surgeWords))
 	}
 	if word(surgeWords-1) == b.checksum(surgeWords-1) {

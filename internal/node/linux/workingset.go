@@ -25,21 +25,27 @@ const (
 type workingSet struct {
 	used   grant.Bytes // What the machine's own reading counts of it.
 	active grant.Bytes // Its active cache that is counted besides.
+	cache  hotCache    // What it counts of the cache that it is charged for.
 	dirty  grant.Bytes // The part of used that is file cache.
+	// borrowed is the cache that is counted besides, though another cgroup is charged for it.
+	borrowed borrowing
 	// droppable is the part of its count that the kernel could drop, with no sign that the service would miss it.
 	droppable grant.Bytes
 
 	at                mono.Time
-	refaulted         grant.Bytes // The counter then.
+	refaulted, fresh  grant.Bytes // The counter then, and its last rise.
 	missing, readBack float64     // Sums of its refaults, which fade over stillMissing and staysHot.
 }
 
 func (w *workingSet) refaulting() bool { return w.missing >= float64(grant.MiB) }
 
+func (w *workingSet) missesCache() bool { return w.readBack >= float64(missed) }
+
 // count takes a reading, and returns [host.Service.Memory].
 func (w *workingSet) count(now mono.Time, u *cgroup.Usage, request grant.Bytes) grant.Bytes {
 	if w.at != 0 {
-		fresh, span := float64(max(0, u.Refaulted-w.refaulted)), float64(now.Sub(w.at))
+		w.fresh = max(0, u.Refaulted-w.refaulted)
+		fresh, span := float64(w.fresh), float64(now.Sub(w.at))
 		w.missing = w.missing*math.Exp(-span/float64(stillMissing)) + fresh
 		w.readBack = min(w.readBack*math.Exp(-span/float64(staysHot))+fresh, float64(request))
 	}
@@ -52,7 +58,8 @@ func (w *workingSet) count(now mono.Time, u *cgroup.Usage, request grant.Bytes) 
 	}
 	memory := with(used, max(u.ActiveCache, u.Mapped))
 	w.used, w.dirty, w.active, w.droppable = used, u.Dirty, min(u.ActiveCache, memory-used), 0
-	if w.readBack < float64(missed) {
+	w.cache = hotCache{clean: min(u.Clean, memory-used), active: w.active, mapped: min(u.AllMapped, memory)}
+	if !w.missesCache() {
 		w.droppable = memory - with(used-u.Dirty, u.Mapped)
 	}
 	return memory

@@ -8,17 +8,47 @@ import (
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 )
 
-// maxNameservers is as many as a C library uses.
-const maxNameservers = 3
+const (
+	// maxNameservers is as many as a C library uses.
+	maxNameservers = 3
+	dnsPort        = 53
+)
 
-// NameFiles implements exec.Network. The node's nameservers get addresses that stand for them, since one on its
-// loopback could not be named from another namespace. The host's name leads to the container's own address.
-func (*Private) NameFiles() map[string]string {
+// standIn is the address by which a container knows one of the node's nameservers. One on its loopback could not be named from another
+// namespace, and the node's may change.
+func standIn(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 0, 4 + byte(i)}), dnsPort)
+}
+
+// nameserver returns the one for which a [standIn] stands. The node may have fewer than when a container started.
+func nameserver(servers []netip.Addr, i int) netip.AddrPort {
+	return netip.AddrPortFrom(servers[i%len(servers)].Unmap(), dnsPort)
+}
+
+// leadNames returns where each [standIn] leads: to another machine, or else to the resolver.
+func (o owner) leadNames() (targets []netip.AddrPort) {
+	servers, _ := readResolvConf()
+	for i := range maxNameservers {
+		target := nameserver(servers, i)
+		routes, _ := netlink.RouteGet(target.Addr().AsSlice()) // With none, nothing reaches it.
+		if len(routes) > 0 && (routes[0].Type != unix.RTN_UNICAST || !target.Addr().Is4()) {
+			target = o.resolver(i)
+		}
+		targets = append(targets, target)
+	}
+	return targets
+}
+
+// nameFiles returns a container's resolv.conf and hosts, in which the host's name leads to its own address.
+func nameFiles(address netip.Addr) map[string]string {
 	servers, resolv := readResolvConf()
-	for i, at := 0, firstNameserver; i < len(servers); i, at = i+1, at.Next() {
-		resolv += fmt.Sprintln("nameserver", at)
+	for i := range servers {
+		resolv += fmt.Sprintln("nameserver", standIn(i).Addr())
 	}
 	name, _ := os.Hostname()
 	short, _, _ := strings.Cut(name, ".")
@@ -37,7 +67,7 @@ func (*Private) NameFiles() map[string]string {
 			fmt.Fprintln(&hosts, strings.Join(fields, " "))
 		}
 	}
-	return map[string]string{"resolv.conf": resolv, "hosts": hosts.String() + fmt.Sprintln(ownV4, strings.Join(own, " "))}
+	return map[string]string{"resolv.conf": resolv, "hosts": hosts.String() + fmt.Sprintln(address, strings.Join(own, " "))}
 }
 
 // readResolvConf returns the node's nameservers, and the rest of the file.

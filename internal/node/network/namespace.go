@@ -4,58 +4,24 @@ package network
 
 import (
 	"cmp"
+	"context"
 	"fmt"
-	"net"
-	"net/netip"
+	"io"
 	"os"
 	"runtime"
-	"time"
+	"strings"
 
+	"github.com/google/nftables"
+	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
-	"gvisor.dev/gvisor/pkg/tcpip"
-	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"sublet.example/sublet/internal/node/shaper"
 )
-
-// Every container has the same addresses. RFC 7335 sets 192.0.0.0/29 aside for use inside one host.
-var (
-	ownV4           = netip.MustParseAddr("192.0.0.2")
-	ownV6           = netip.MustParseAddr("fd53:7562:6c74::2")
-	firstNameserver = netip.MustParseAddr("192.0.0.4")
-)
-
-// family is IPv4 or IPv6.
-type family struct {
-	number      int
-	protocol    tcpip.NetworkProtocolNumber
-	own, router netip.Addr // The second stands for the gateway.
-}
-
-var (
-	familyV4 = family{unix.AF_INET, header.IPv4ProtocolNumber, ownV4, ownV4.Prev()}
-	familyV6 = family{unix.AF_INET6, header.IPv6ProtocolNumber, ownV6, ownV6.Prev()}
-)
-
-func familyOf(address netip.Addr) family {
-	if address.Is4() {
-		return familyV4
-	}
-	return familyV6
-}
-
-func (f family) everywhere() *net.IPNet {
-	return &net.IPNet{IP: make(net.IP, f.own.BitLen()/8), Mask: net.CIDRMask(0, f.own.BitLen())}
-}
 
 const (
 	ownNamespace  = "/proc/thread-self/ns/net"
 	loopbackIndex = 1
-	device        = "eth0"
-	// mtu is as large as it can be, since the gateway's cost is by the packet.
-	mtu = 65520
-	// forgetClosed is how long a container's kernel keeps a closed socket whose bytes and end have been acknowledged. Until then the gateway
-	// can't tell it from one that still reads.
-	forgetClosed = time.Second
 )
 
 // inNamespace calls f on a thread that enter has moved to another network namespace. The thread is moved back and
@@ -80,49 +46,137 @@ func inNamespace(enter, f func() error) error {
 
 func unshareNetwork() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWNET)) }
 
-// openTun attaches to the tun device of the thread's namespace, which it makes if there is none.
-func openTun() (int, error) {
-	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return -1, fmt.Errorf("its own network needs /dev/net/tun (modprobe tun): %w", err)
-	}
-	request, _ := unix.NewIfreq(device) // Only a long name fails.
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
-		_ = unix.Close(fd)
-		return -1, fmt.Errorf("making its tun device: %w", err)
-	}
-	return fd, nil
+// namespace is a container's network.
+type namespace struct {
+	link
+	// Its files in /proc. They are nil if its container had exited when this agent began, and then it lasts only as long as its sockets.
+	self, devices, sockets *os.File
+
+	ownSockets int // The agent's.
+	inner      *nftables.Conn
+	stopShaper func()
 }
 
-// furnish sets up a new namespace, so that all but its loopback leads to the tun device.
-func furnish(tun int) error {
-	h, err := netlink.NewHandle(unix.NETLINK_ROUTE)
-	if err != nil {
-		return err
-	}
-	defer h.Close()
-	link, err := h.LinkByName(device)
-	if err != nil {
-		return err
-	}
-	// With no router, each IPv6 destination would take an entry in the table of neighbours that all namespaces share.
-	route := func(f family) error {
-		return cmp.Or(
-			h.AddrAdd(link, &netlink.Addr{IPNet: netlink.NewIPNet(f.own.AsSlice()), Flags: unix.IFA_F_NODAD}),
-			h.RouteAdd(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: f.everywhere(), Gw: f.router.AsSlice(), Flags: int(netlink.FLAG_ONLINK)}))
-	}
-	err = cmp.Or(unix.IoctlSetInt(tun, unix.TUNSETPERSIST, 1), // So that it outlives a gateway.
-		h.LinkSetUp(linkAt(loopbackIndex)), h.LinkSetMTU(link, mtu), h.LinkSetUp(link), route(familyV4))
-	_ = route(familyV6) // The node may have IPv6 switched off.
-
-	// Where /proc/sys is read-only, a container has no veth pair either, and only its low ports are refused.
-	_ = writeSysctls(map[string]string{
-		"ipv4/ip_unprivileged_port_start": "0", // No container has a capability here.
-		// The gateway takes a megabyte at a time, so a slow destination keeps a window shut for minutes. With more retries than
-		// tcp_retries2, a socket that is closed waits for as long as the gateway answers.
-		"ipv4/tcp_orphan_retries": "16",
-		"ipv4/tcp_fin_timeout":    fmt.Sprint(forgetClosed.Seconds()),
+// openNamespace opens the one that enter moves a thread to. Call close also after an error.
+func openNamespace(enter func() error) (*namespace, error) {
+	ns := new(namespace)
+	return ns, inNamespace(enter, func() (err error) {
+		for name, file := range map[string]**os.File{"ns/net": &ns.self, "net/dev": &ns.devices, "net/sockstat": &ns.sockets} {
+			if *file, err = os.Open("/proc/thread-self/" + name); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
-	return err
+}
+
+func (ns *namespace) enter(f func() error) error {
+	return inNamespace(func() error { return os.NewSyscallError("setns", unix.Setns(int(ns.self.Fd()), unix.CLONE_NEWNET)) }, f)
+}
+
+// furnish sets up a new namespace, and its end of any link.
+func (ns *namespace) furnish() error {
+	return ns.enter(func() (err error) {
+		_ = writeSysctl("net/ipv4/ip_unprivileged_port_start", "0") // No container has a capability. Where /proc/sys is read-only, low ports are refused.
+		h, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+		if err != nil {
+			return err
+		}
+		defer h.Close()
+		if err := h.LinkSetUp(linkAt(loopbackIndex)); err != nil || ns.Slot == 0 {
+			return err
+		}
+		if ns.inner, err = nftables.New(nftables.AsLasting()); err != nil { // Its close can wait for every CPU, so it is kept.
+			return err
+		}
+		ns.ownSockets++
+		return cmp.Or(setInnerRules(ns.inner),
+			// With more retries than tcp_retries2, a socket that is closed waits for as long as its destination answers.
+			writeSysctl("net/ipv4/tcp_orphan_retries", "16"),
+			// All containers' timestamps then follow one clock, so a server takes a new call from a port that it has in TIME_WAIT (RFC 6191).
+			writeSysctl("net/ipv4/tcp_timestamps", "2"),
+			ns.raiseInside(h))
+	})
+}
+
+// shape makes its uploads yield, until it is closed.
+func (ns *namespace) shape(complain func(error)) {
+	s, err := shaper.Open(ns.self)
+	if err != nil {
+		complain(err)
+		return
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	ns.ownSockets, ns.stopShaper = ns.ownSockets+shaper.Sockets, func() { stop(); <-stopped }
+	go func() {
+		defer close(stopped)
+		if err := s.Run(ctx); err != nil {
+			complain(err)
+		}
+	}()
+}
+
+// close takes tens of milliseconds, in which it uses no CPU.
+func (ns *namespace) close() {
+	if ns.stopShaper != nil {
+		ns.stopShaper()
+	}
+	if ns.inner != nil {
+		_ = ns.inner.CloseLasting()
+	}
+	_, _, _ = ns.self.Close(), ns.devices.Close(), ns.sockets.Close() // Any may never have been opened.
+}
+
+func readAgain(f *os.File) (string, error) {
+	text, err := io.ReadAll(io.NewSectionReader(f, 0, 1<<16))
+	return string(text), err
+}
+
+// used reports whether a packet has passed any of its links whose name begins so.
+func (ns *namespace) used(prefix string) bool {
+	const received, sent = 0, 8
+	devices, err := readAgain(ns.devices)
+	for line := range strings.Lines(devices) {
+		name, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
+		if counts := strings.Fields(rest); len(counts) > sent && strings.HasPrefix(name, prefix) && (counts[received] != "0" || counts[sent] != "0") {
+			return true
+		}
+	}
+	return err != nil
+}
+
+// untouched reports whether no container has left a socket in it, or passed a packet.
+func (ns *namespace) untouched() bool {
+	sockets, err := readAgain(ns.sockets)
+	return err == nil && strings.HasPrefix(sockets, fmt.Sprintf("sockets: used %d\n", ns.ownSockets)) && !ns.used("")
+}
+
+// calledOut reports whether its container tried to reach anything beyond it.
+func (ns *namespace) calledOut() (called bool) {
+	if ns.Slot != 0 {
+		return ns.used(device)
+	}
+	return ns.enter(func() error {
+		counts, err := unroutedPackets()
+		called = counts > 0
+		return err
+	}) != nil || called
+}
+
+// unroutedPackets counts those for which the calling thread's namespace had no route.
+func unroutedPackets() (float64, error) {
+	self, err := procfs.NewProc(unix.Gettid())
+	if err != nil {
+		return 0, err
+	}
+	four, err := self.Snmp()
+	six, _ := self.Snmp6() // The kernel may have no IPv6.
+	var total float64
+	for _, count := range []*float64{four.OutNoRoutes, six.OutNoRoutes} {
+		if count != nil {
+			total += *count
+		}
+	}
+	return total, err
 }

@@ -2,476 +2,344 @@
 
 // Package network gives each container a network namespace of its own, with a way out.
 //
-// A gateway process ends each of a container's TCP and UDP flows, and makes the same one from the node if [reach.route] allows it. So nothing
-// on the node is changed: no link, firewall rule, route or sysctl. TCP goes by a veth pair to a [hub], where the gateway splices one kernel
-// socket to the other. All else goes by a tun device to gVisor's network stack, as TCP does where there is no hub. journal/designs/batch-network.md
-// and journal/designs/kernel-network-path.md weigh this against NAT.
-//
-// Each agent starts one gateway, which outlives it for as long as it has containers. A later agent takes over only those
-// whose gateway has died. What any agent needs to know of a container's traffic is in its [report].
+// A veth pair joins that namespace to the node's, which forwards its packets under the node's own address. So a task's TCP runs from end
+// to end. One table of nftables for each agent says what its containers may reach, leads ports to them, and keeps the node from forwarding
+// anything else. All of that is in the kernel, and outlives the agent. journal/designs/veth-and-nat.md weighs the choices.
 package network
 
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"net"
+	"net/netip"
 	"os"
-	"os/exec"
-	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
-	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/kube/clusterdns"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/proc"
+	"sublet.example/sublet/internal/node/rundir"
 	"sublet.example/sublet/internal/node/sandbox"
-	"sublet.example/sublet/mono"
 )
 
-const (
-	// mendEvery is how often containers whose gateway may have died are looked at.
-	mendEvery = 500 * time.Millisecond
-	// gatewayMemory caps the gateway's cgroup. On v1 its sockets get half as much again, about what v2 leaves them beside its heap.
-	gatewayMemory = 512 * grant.MiB
-)
-
-// Private implements exec.Network and exec.Ports. Its zero value is ready for Open.
+// Private implements exec.Network and exec.Ports. Its zero value is ready for Open. It changes nothing on the node before its first container.
 type Private struct {
 	Ports NodePorts
-	// NoVeth sends TCP by the tun device too, as on a kernel that can't make a hub.
-	NoVeth bool
-	// SparePods, if it is set, says at each start whether the container must be kept from pods on this machine.
+	// NoForwarding leaves the node's network as it is, so that a container has only its own loopback.
+	NoForwarding bool
+	// SparePods, if it is set, says whether containers must be kept from pods on this machine.
 	SparePods func() bool
-	// ClusterDNS, if it is set, says at each start which nameservers the machine's pods have. A container may ask those, wherever they are.
+	// ClusterDNS, if it is set, says which nameservers the machine's pods have. A container may ask those, wherever they are.
 	ClusterDNS func() clusterdns.Settings
 
-	group cgroup.Group
-	user  sandbox.User
-	log   *slog.Logger
-	stop  context.CancelFunc
+	owner   owner
+	confine func(pid int) error // It takes the resolver.
+	user    sandbox.User
+	log     *slog.Logger
 
-	starting sync.Mutex      // Apart from mu, so that no end waits for a gateway to start.
-	gateway  *gatewayProcess // Nil until there is a container.
-	hub      *hub            // Set before the first gateway starts, and not again until Close.
-	hubTried bool
-	slow     sync.Once // The warning that a container has no veth pair.
+	stop         context.CancelFunc
+	background   sync.WaitGroup
+	wake         chan struct{}
+	closing      chan struct{} // A place for each namespace that is being closed.
+	warnUnshaped func(error)
 
-	checked  sync.Once  // Whether containers have a way out.
-	entering sync.Mutex // Mending takes one thread, however many containers need it.
+	// trouble is why the node forwards nothing for batch, or is nil.
+	trouble atomic.Pointer[error]
+	tried   chan struct{} // It is closed after the first trial.
+	spares  spares
 
-	spares spares
+	changing sync.Mutex // Apart from mu, so that no end waits for the kernel's networks. It is taken first.
+	router   router
 
-	mu       sync.Mutex
-	guests   map[string]*guest // By the path of its report.
-	reserved map[string]ports  // Likewise, until the container has exited. So no port is free between two gateways.
+	mu      sync.Mutex
+	guests  map[string]*guest // By path.
+	leaving []*guest          // They have ended, and keep their addresses and ports until their flows have been swept.
 }
 
-// guest is a container.
+// guest is a container. Private.mu guards its fields.
 type guest struct {
-	waiter  *proc.Process   // Its first process. Nil while it starts, and once that has exited.
-	gateway *gatewayProcess // Nil if it has none of this agent's.
-	mending bool
+	ns        *namespace // Nil before Prepare, and with a report.
+	ports     ports
+	published bool
+	report    report // Set if a gateway serves it.
+	calledOut bool   // In vain, since the node forwards nothing.
 }
 
-type gatewayProcess struct {
-	conn      *net.UnixConn
-	exited    chan struct{}
-	dismissed atomic.Bool
+// record is what a later agent needs to know of a container.
+type record struct {
+	Version int
+	link
+	Ports []netip.AddrPort `json:",omitempty"`
 }
 
-func (g *gatewayProcess) alive() bool {
-	if g == nil || g.dismissed.Load() {
-		return false
-	}
-	select {
-	case <-g.exited:
-		return false
-	default:
-		return true
-	}
-}
+// These make the names of a container's files of its path. The last two are empty.
+const (
+	recordSuffix  = "-link"
+	cutOffSuffix  = "-cut"     // The node's rules were lost while it ran.
+	droppedSuffix = "-dropped" // It had bytes under way then.
+)
+
+var (
+	errNoForwarding = errors.New("the setting forwarding is off")
+	errDropped      = errors.New("something removed the node's rules for batch's network before all that it sent had arrived")
+)
 
 // Open implements exec.Network.
 func (n *Private) Open(group cgroup.Group, user sandbox.User, log *slog.Logger) {
-	ctx, stop := context.WithCancel(context.Background())
-	n.group, n.user, n.log, n.stop, n.guests = group, user, log, stop, map[string]*guest{}
-	n.reserved, n.spares.attach = map[string]ports{}, n.attach
-	go tick.Every(ctx, mendEvery, n.mend)
-	go tick.Every(ctx, spareFor, func() { n.spares.dropIfIdle(false) })
+	_ = group.Make() // Now, so that it follows batch's CPUs from the start. An error is met again in confine.
+	n.open(ownerOf(group.String()), user, log)
+	n.confine = func(pid int) error { return cmp.Or(group.Make(), group.YieldCPU(), group.Add(pid)) }
+}
+
+func (n *Private) open(o owner, user sandbox.User, log *slog.Logger) {
+	const closingAtOnce = 8
+	if n.stop != nil { // A driver that left containers running did not call Close, and its last sweep may be under way.
+		n.stop()
+		n.background.Wait()
+	}
+	n.owner, n.user, n.log, n.confine = o, user, log, func(int) error { return nil }
+	n.guests, n.wake, n.closing, n.router, n.stop = map[string]*guest{}, make(chan struct{}, 1), make(chan struct{}, closingAtOnce), router{}, func() {}
+	n.tried = make(chan struct{})
+	var once sync.Once
+	n.warnUnshaped = func(err error) {
+		once.Do(func() { log.Warn("a container's uploads do not yield to the services", "cause", err) })
+	}
+	if n.trouble.Store(nil); n.NoForwarding {
+		n.trouble.Store(&errNoForwarding)
+	}
+}
+
+// Adopt implements exec.Network.
+func (n *Private) Adopt(path string, waiter *proc.Process) {
+	var r record
+	g := new(guest)
+	if err := rundir.ReadJSON(path+recordSuffix, &r, &r.Version); errors.Is(err, fs.ErrNotExist) {
+		g.report = report(path)
+	} else {
+		if err != nil { // Its link is unknown, so nothing can vouch for what it sends.
+			n.log.Warn("the record of a container's network can't be read", "cause", err)
+			mark(path, cutOffSuffix, droppedSuffix)
+		}
+		g.ns, g.published = n.adoptNamespace(r.link, waiter), true
+		for _, address := range r.Ports {
+			g.ports = append(g.ports, port{address: address})
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.guests[path] = g
+}
+
+func (n *Private) adoptNamespace(l link, waiter *proc.Process) *namespace {
+	if waiter == nil {
+		return &namespace{link: l}
+	}
+	ns, err := openNamespace(func() error { return waiter.Use(func(pidfd int) error { return unix.Setns(pidfd, unix.CLONE_NEWNET) }) })
+	if err != nil { // It has just exited.
+		ns.close()
+		return &namespace{link: l}
+	}
+	if ns.link = l; l.Slot != 0 {
+		ns.shape(n.warnUnshaped)
+	}
+	return ns
+}
+
+func mark(path string, suffixes ...string) {
+	for _, suffix := range suffixes {
+		_ = os.WriteFile(path+suffix, nil, 0o600) // Its folder goes only once it has ended.
+	}
+}
+
+func isMarked(path, suffix string) bool { return unix.Access(path+suffix, unix.F_OK) == nil }
+
+// Resume implements exec.Network.
+func (n *Private) Resume(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
+	n.stop = stop
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	if len(n.linked()) > 0 {
+		n.router.wanted = true
+		n.complain(n.refresh())
+	} else {
+		n.complain(n.owner.remove()) // An agent that was killed leaves its rules.
+	}
+	n.background.Go(func() { n.upkeep(ctx) })
+	n.background.Go(func() { n.sweepOften(ctx) })
+	n.background.Go(func() { n.tryOften(ctx) })
 }
 
 // Close implements exec.Network.
 func (n *Private) Close() {
 	n.stop()
-	n.spares.dropIfIdle(true)
-	n.starting.Lock()
-	defer n.starting.Unlock()
-	if n.gateway != nil {
-		_ = n.gateway.conn.Close()
-		select { // It may be passing on the last that a container sent.
-		case <-n.gateway.exited:
-		case <-time.After(2 * lastPackets):
-		}
+	n.background.Wait()
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	for _, g := range n.leaving {
+		n.dispose(g)
 	}
-	if n.hub != nil {
-		n.hub.close()
+	for _, ns := range n.spares.takeAll(0) {
+		n.dispose(&guest{ns: ns})
 	}
-	n.gateway, n.hub, n.hubTried = nil, nil, false // It may be opened again.
+	if n.leaving = nil; n.router.wanted {
+		n.complain(n.owner.remove())
+	}
+	n.router.close()
+	n.background.Wait()
 }
 
-// attach joins the calling thread's namespace to the hub, and returns the index of the hub's end, or else noLink. It follows liveGateway.
-func (n *Private) attach() int {
-	if n.hub == nil {
-		return noLink
+// guestAt returns the container at a path, which it notes if it is new. The caller holds mu.
+func (n *Private) guestAt(path string) *guest {
+	if n.guests[path] == nil {
+		n.guests[path] = new(guest)
 	}
-	index, err := n.hub.attach()
-	n.warnIfSlow(err)
-	return index
+	return n.guests[path]
 }
 
-func (n *Private) warnIfSlow(err error) {
-	if err != nil {
-		n.slow.Do(func() {
-			n.log.Warn("a container can't have a veth pair, so its TCP takes the slower tun device", "cause", err)
-		})
+// look returns a copy of what is known of a container.
+func (n *Private) look(path string) guest {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return *cmp.Or(n.guests[path], new(guest))
+}
+
+func (n *Private) change(path string, f func(*guest)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f(n.guestAt(path))
+}
+
+// CheckPorts implements exec.Ports.
+func (n *Private) CheckPorts() error {
+	if err := n.trouble.Load(); err != nil && !errors.Is(*err, errNoNames) {
+		return fmt.Errorf("the node forwards nothing for batch: %w", *err)
 	}
+	return nil
 }
 
 // Reserve implements exec.Ports.
 func (n *Private) Reserve(path string, names []string) (map[string]string, error) {
-	opened, err := n.Ports.open(len(names), limits().ports)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.reserved[path] = opened
+	from, _ := portsFrom(readSysctl)
+	opened, err := n.Ports.open(len(names), from)
+	n.change(path, func(g *guest) { g.ports = opened })
 	return opened.variables(names), err
 }
 
-// takeReserved leaves the caller to close them.
-func (n *Private) takeReserved(path string) ports {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	defer delete(n.reserved, path)
-	return n.reserved[path]
-}
-
-func (n *Private) reservedFor(path string) ports {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.reserved[path]
+// Prepare implements exec.Network.
+func (n *Private) Prepare(path string) (map[string]string, error) {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	ns, err := n.namespace()
+	if err != nil {
+		return nil, sandbox.NodeFault(fmt.Errorf("setting up its network: %w", err))
+	}
+	n.change(path, func(g *guest) { g.ns = ns })
+	if ns.Slot == 0 {
+		return nameFiles(netip.AddrFrom4([4]byte{127, 0, 1, 1})), nil
+	}
+	return nameFiles(v4.address(ns.Slot)), nil
 }
 
 // Enclose implements exec.Network.
 func (n *Private) Enclose(path string, start func() (*proc.Process, error)) (waiter *proc.Process, err error) {
-	n.Adopt(path, nil) // First, so that its gateway is not dismissed.
-	gateway, err := n.liveGateway()
-	if err != nil {
+	g := n.look(path)
+	if err := rundir.CreateJSON(path+recordSuffix, record{rundir.Version, g.ns.link, g.ports.addresses()}); err != nil {
 		return nil, err
 	}
-	to, err := claimReport(path)
-	if err != nil {
-		return nil, err
+	if len(g.ports) > 0 {
+		if err := cmp.Or(n.CheckPorts(), n.publish(path)); err != nil {
+			return nil, err
+		}
 	}
-	defer to.Close()
-	to.set(stateAt, byte(quiet))
-	published := n.reservedFor(path)
-	if err := published.record(path); err != nil {
-		return nil, err
-	}
-	ns, err := n.spares.enter(func() (err error) { waiter, err = start(); return err })
-	if err != nil {
-		return nil, err
-	}
-	if n.hand(gateway, devices{tun: ns.tun, veth: ns.veth, ports: published}, waiter, to, func() { n.spares.giveBack(ns, waiter) }) != nil {
-		gateway = nil // So mend tries again.
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.guests[path] = &guest{waiter: waiter, gateway: gateway}
-	return waiter, nil
+	err = g.ns.enter(func() (err error) { waiter, err = start(); return err })
+	return waiter, err
 }
 
-// Adopt implements exec.Network.
-func (n *Private) Adopt(path string, waiter *proc.Process) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.guests[path] = &guest{waiter: waiter}
+func (n *Private) publish(path string) error {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	if n.look(path).ns.Slot == 0 {
+		return errors.New("it asks for a port, and has no link to its node")
+	}
+	n.change(path, func(g *guest) { g.published = true })
+	return n.refresh()
 }
 
 // AwaitDelivery implements exec.Network.
 func (n *Private) AwaitDelivery(ctx context.Context, path string) error {
-	n.Adopt(path, nil) // It can no longer be mended, but its gateway must not be dismissed.
-	n.takeReserved(path).close()
-	f, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) { // It shares the node's network.
+	g := n.look(path)
+	if g.report != "" {
+		return g.report.awaitDelivery(ctx)
+	} else if g.ns == nil { // It shares the node's network.
 		return nil
-	} else if err != nil {
-		return err
 	}
-	defer f.Close()
-	var last reading
-	for pause, changedAt := firstLook, time.Now(); ; pause = min(2*pause, lastLook) {
-		now, err := report{f}.read()
-		if err != nil {
-			return err
-		}
-		if known, err := now.outcome(); known {
-			return err
-		}
-		if now != last {
-			last, changedAt = now, time.Now()
-		} else if time.Since(changedAt) >= hungAfter {
-			return errGatewayHung
-		}
-		if err := mono.Sleep(ctx, pause); err != nil {
-			return err
+	if g.ns.self != nil && g.ns.Slot != 0 && n.trouble.Load() == nil && g.ns.calledOut() {
+		select { // A firewall that refuses calls can fail a task before that.
+		case <-n.tried:
+		case <-ctx.Done():
 		}
 	}
+	if g.ns.self != nil && (g.ns.Slot == 0 || n.trouble.Load() != nil) && g.ns.calledOut() {
+		n.change(path, func(g *guest) { g.calledOut = true })
+	}
+	return awaitDelivery(ctx, func() (debt, error) {
+		owed, err := g.ns.owed()
+		if isMarked(path, droppedSuffix) {
+			return owed, errDropped
+		}
+		return owed, err
+	})
 }
 
 // Release implements exec.Network.
 func (n *Private) Release(path string, killed bool) (cutOff bool) {
-	n.takeReserved(path).close()
-	if f, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
-		defer f.Close()
-		now, err := report{f}.read()
-		if now.bytes[droppedAt] == droppedForRoom {
-			n.log.Warn("a container held too much of the gateway", "report", path, "cause", errShed)
-		}
-		if cutOff = err != nil || now.cutOff(); killed {
-			report{f}.set(abandonedAt, 1)
-		}
-	}
 	n.mu.Lock()
+	defer n.mu.Unlock()
+	g := n.guestAt(path)
 	delete(n.guests, path)
-	n.mu.Unlock()
-	if killed && n.empty() { // Asked before the lock too, so that no end waits for a gateway to start.
-		n.dismiss()
+	if g.report != "" {
+		return g.report.release(killed)
 	}
-	return cutOff
-}
-
-func (n *Private) empty() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return len(n.guests) == 0
-}
-
-// dismiss takes back the memory of gateways that have nobody to serve. The services may need it at once, and would starve
-// a gateway that tried to free it.
-func (n *Private) dismiss() {
-	n.starting.Lock()
-	defer n.starting.Unlock()
-	if n.empty() {
-		if n.gateway != nil {
-			n.gateway.dismissed.Store(true)
-		}
-		proc.KillAndFree(n.group)
-	}
-}
-
-// mend connects the containers that no gateway serves.
-func (n *Private) mend() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for path, g := range n.guests {
-		if g.waiter == nil || g.mending || g.gateway.alive() {
-			continue
-		}
-		g.mending = true
-		go func() {
-			gateway := n.reconnect(path, g.waiter)
+	// A killed container's processes may still be dying in it.
+	reusable := g.ns != nil && g.ns.self != nil && !killed && len(g.ports) == 0 && !g.ns.used("")
+	if g.ns == nil {
+		g.ports.close()
+	} else if !reusable || !n.spares.push(g.ns) {
+		n.background.Go(func() { // Not with the sweep, which may rest while a service waits for those sockets' memory.
+			n.inTurn(g.ns.abort)
 			n.mu.Lock()
 			defer n.mu.Unlock()
-			g.gateway, g.mending = gateway, false
-		}()
-	}
-}
-
-// reconnect returns nil if it should be tried again. The kernel lets only one process at a time have a tun device.
-func (n *Private) reconnect(path string, waiter *proc.Process) *gatewayProcess {
-	inside := func(f func() error) error {
-		n.entering.Lock()
-		defer n.entering.Unlock()
-		return inNamespace(func() error { return waiter.Use(func(pidfd int) error { return unix.Setns(pidfd, unix.CLONE_NEWNET) }) }, f)
-	}
-	tun := -1
-	if inside(func() (err error) { tun, err = openTun(); return err }) != nil {
-		return nil // An earlier agent's gateway has it, or it has ended.
-	}
-	held := n.reservedFor(path)
-	held.shut()
-	closeTun := func() { _ = unix.Close(tun) }
-	defer func() { closeTun() }()
-	to, err := claimReport(path)
-	if err != nil {
-		return nil
-	}
-	defer to.Close()
-	to.set(cutOffAt, 1)
-	drop := func() { to.set(droppedAt, droppedInDeath) }
-	if inside(detach) != nil { // From here on, all goes by the tun device.
-		return nil
-	}
-	if inside(to.checkDelivered) != nil {
-		drop()
-	}
-	list := func() (sockets []socket, err error) {
-		err = inside(func() (err error) { sockets, err = ownSockets(); return err })
-		return sockets, err
-	}
-	if resetAll(tun, list, drop) != nil {
-		return nil // Its state stands, so what may be lost still counts.
-	}
-	to.set(stateAt, byte(quiet))
-	gateway, err := n.liveGateway()
-	if err != nil {
-		return nil
-	}
-	again := devices{tun: tun, ports: held}
-	if held == nil { // An earlier agent opened them, if it has any.
-		again.ports, err = reopenPorts(path)
-		defer again.ports.close()
-	}
-	if err != nil || to.Truncate(reportSize) != nil || inside(func() error { again.veth = n.attach(); return nil }) != nil {
-		return nil
-	}
-	if again.veth != noLink {
-		dropUnread(tun) // The stack would answer a SYN there, and the rest of its connection would go to the hub.
-	}
-	released := closeTun
-	closeTun = func() {}
-	if n.hand(gateway, again, waiter, to, released) != nil {
-		return nil
-	}
-	return gateway
-}
-
-// devices are a container's ways in and out.
-type devices struct {
-	tun, veth int // A file, and the index of a link in the hub.
-	ports     ports
-}
-
-// hand gives the gateway a container. It never waits long for one that is starved.
-//
-// The tun device must stay open until released is called, which it also is after an error. The last to close it takes the kernel's
-// lock on all networks. If that were the gateway, it could starve there, and no namespace could be made on the machine meanwhile.
-func (n *Private) hand(g *gatewayProcess, own devices, waiter *proc.Process, to report, released func()) error {
-	done, err := whenClosed(released)
-	if err != nil {
-		return err
-	}
-	defer done.Close()
-	may := reach{SparePods: n.SparePods != nil && n.SparePods()}
-	if may.SparePods {
-		n.checked.Do(func() {
-			if err := CheckWayOut(); err != nil {
-				n.log.Warn("containers have no way out; --local-pods gives them one, and lets them reach this machine's pods", "cause", err)
-			}
+			n.leave(g)
 		})
 	}
-	if n.ClusterDNS != nil {
-		may.ClusterDNS = n.ClusterDNS().Servers()
-	}
-	message, err := json.Marshal(handover{may, own.veth, own.ports.addresses()})
-	if err != nil {
-		return err
-	}
-	return waiter.Use(func(pidfd int) error {
-		_ = g.conn.SetWriteDeadline(time.Now().Add(mendEvery))
-		return own.ports.useFDs([]int{own.tun, pidfd, int(done.Fd()), int(to.Fd())}, func(files []int) error {
-			_, _, err := g.conn.WriteMsgUnix(message, unix.UnixRights(files...), nil)
-			return err
-		})
-	})
+	return g.calledOut || !reusable && isMarked(path, cutOffSuffix)
 }
 
-// whenClosed calls f once every copy of the returned file is closed, or at once after an error.
-func whenClosed(f func()) (*os.File, error) {
-	ended, done, err := os.Pipe()
-	if err != nil {
-		f()
-		return nil, err
+// leave hands a container to the sweep. The caller holds mu.
+func (n *Private) leave(g *guest) {
+	n.leaving = append(n.leaving, g)
+	select {
+	case n.wake <- struct{}{}:
+	default:
 	}
-	go func() {
-		_, _ = ended.Read(make([]byte, 1))
-		_ = ended.Close()
-		f()
-	}()
-	return done, nil
 }
 
-func (n *Private) liveGateway() (_ *gatewayProcess, err error) {
-	n.starting.Lock()
-	defer n.starting.Unlock()
-	if !n.NoVeth && !n.hubTried {
-		n.hub, err = newHub()
-		n.hubTried = true
-		n.warnIfSlow(err)
-	}
-	if !n.gateway.alive() {
-		if n.gateway, err = n.startGateway(); err != nil {
-			return nil, fmt.Errorf("starting the network gateway: %w", err)
-		}
-	}
-	return n.gateway, nil
+// dispose frees a container's ports, and soon its namespace.
+func (n *Private) dispose(g *guest) {
+	g.ports.close()
+	n.background.Go(func() { n.inTurn(g.ns.close) })
 }
 
-// startGateway runs this same program again. The gateway is beside batch and not in it, since batch's memory cap leaves
-// room only for the containers. What it holds comes off what they may, and goes with the last of them: see dismiss.
-func (n *Private) startGateway() (*gatewayProcess, error) {
-	if err := cmp.Or(n.group.Make(), n.group.YieldCPU(), n.group.SetMemory(gatewayMemory), n.group.LimitSockets(2*gatewayMemory)); err != nil {
-		return nil, err
-	}
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, os.NewSyscallError("socketpair", err)
-	}
-	ours, theirs := os.NewFile(uintptr(pair[0]), "gateway"), os.NewFile(uintptr(pair[1]), "agent")
-	defer ours.Close()
-	defer theirs.Close()
-	conn, err := net.FileConn(ours)
-	if err != nil {
-		return nil, err
-	}
-	cmd := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{GatewayName, strconv.Itoa(n.user.UID), strconv.Itoa(n.user.GID)},
-		Dir: "/", Env: []string{"GOMAXPROCS=2"}, Stdin: theirs, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
-	}
-	if n.hub != nil {
-		cmd.Args, cmd.ExtraFiles = append(cmd.Args, withHub), []*os.File{n.hub.namespace, n.hub.syns}
-	}
-	if err := cmd.Start(); err != nil {
-		return nil, errors.Join(err, conn.Close())
-	}
-	_ = theirs.Close() // So the read below ends if the gateway does.
-	g := &gatewayProcess{conn: conn.(*net.UnixConn), exited: make(chan struct{})}
-	// It says when it is ready, so that its start does not run at idle priority.
-	_ = conn.SetReadDeadline(time.Now().Add(10 * time.Second))
-	if _, err = conn.Read(make([]byte, 1)); err == nil {
-		err = n.group.Add(cmd.Process.Pid)
-	}
-	if err != nil {
-		_ = cmd.Process.Kill()
-		return nil, errors.Join(err, cmd.Wait(), conn.Close())
-	}
-	go func() {
-		err := cmd.Wait()
-		close(g.exited)
-		if _ = conn.Close(); err != nil && !g.dismissed.Load() {
-			n.log.Warn("the network gateway died, and its containers' connections with it", "cause", err)
-		}
-	}()
-	return g, nil
+// inTurn bounds the threads that wait in the kernel.
+func (n *Private) inTurn(f func()) {
+	n.closing <- struct{}{}
+	defer func() { <-n.closing }()
+	f()
 }

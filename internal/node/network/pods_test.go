@@ -5,20 +5,15 @@ package network
 import (
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
-
-// inNewNetwork runs f in a network namespace that nothing else has.
-func inNewNetwork(f func() error) error {
-	return inNamespace(func() error { return unix.Unshare(unix.CLONE_NEWNET) }, f)
-}
 
 func sh(script string) error {
 	if out, err := exec.Command("/bin/sh", "-ec", `ip() { /sbin/ip "$@"; }; `+script).CombinedOutput(); err != nil {
@@ -47,33 +42,26 @@ func TestALinkThatPodsShareWithTheDefaultRouteIsNoWayToThem(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var far *os.File
-			to := netip.MustParseAddrPort("10.9.0.2:7100")
-			err := inNewNetwork(func() (err error) { far, err = os.Open("/proc/thread-self/ns/net"); return err })
-			if _, missing := os.Stat("/sbin/ip"); errors.Is(err, unix.EPERM) || missing != nil {
-				t.Skip("it needs root, and iproute2")
-			}
-			defer far.Close()
-			var listener net.Listener
-			err = inNewNetwork(func() error {
-				err := sh(fmt.Sprintf("%s; ip link set far netns /proc/%d/fd/%d; ip link set lan up; ip addr add 10.9.0.1/24 dev lan; %s",
-					machine.links, os.Getpid(), far.Fd(), machine.routes))
-				if err != nil {
+			err := inNamespace(unshareNetwork, func() error {
+				if err := sh(machine.links + "; ip link set far up; ip link set lan up; ip addr add 10.9.0.1/24 dev lan; " + machine.routes); err != nil {
 					return err
 				}
-				err = inNamespace(func() error { return unix.Setns(int(far.Fd()), unix.CLONE_NEWNET) }, func() (err error) {
-					listener, err = net.Listen("tcp4", ":7100")
-					return errors.Join(err, sh("ip link set far up; ip addr add 10.9.0.2/24 dev far"))
-				})
-				if err != nil {
-					return err
-				}
-				defer listener.Close()
 				if cutOff := machine.pod && machine.routes != ""; (CheckWayOut() != nil) != cutOff {
 					t.Errorf("of its way out it says: %v", CheckWayOut())
 				}
-				return errors.Join(try(t, to, reach{}, false), try(t, to, reach{SparePods: true}, machine.pod))
+				s, unlisted := takeSurvey()
+				lan, err := netlink.LinkByName("lan")
+				if err := errors.Join(unlisted, err); err != nil {
+					return err
+				}
+				if slices.Contains(s.surroundings(0, true).podless, lan.Attrs().Index) == machine.pod {
+					t.Errorf("batch may leave by it: %t", machine.pod)
+				}
+				return nil
 			})
+			if _, missing := os.Stat("/sbin/ip"); errors.Is(err, unix.EPERM) || missing != nil {
+				t.Skip("it needs root, and iproute2")
+			}
 			if err != nil && strings.Contains(err.Error(), "Unknown device type") {
 				t.Skip("the kernel has no such links")
 			} else if err != nil {
@@ -81,17 +69,4 @@ func TestALinkThatPodsShareWithTheDefaultRouteIsNoWayToThem(t *testing.T) {
 			}
 		})
 	}
-}
-
-func try(t *testing.T, to netip.AddrPort, may reach, forbidden bool) (errs error) {
-	for _, protocol := range []string{"tcp", "udp"} {
-		conn, err := newDialer(may, newBudget()).dial(t.Context(), protocol, to)
-		if err == nil {
-			_ = conn.Close()
-		}
-		if forbidden && !errors.Is(err, errForbidden) || !forbidden && err != nil {
-			errs = errors.Join(errs, fmt.Errorf("%s with %+v gave the error %v", protocol, may, err)) //nolint:errorlint // It may be nil.
-		}
-	}
-	return errs
 }

@@ -4,15 +4,14 @@ package network
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"math"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -30,39 +29,31 @@ type NodePorts struct {
 
 // port is one on the node that leads to a container's of the same number.
 type port struct {
-	address          netip.AddrPort
-	listener, marker *os.File // See [isPublished].
+	address netip.AddrPort
+	// Nothing reaches this socket. It only keeps the port from other programs, and is nil while one of them has it.
+	claim *os.File
+	// By this abstract socket, the gateways of 0.5.0 that still run know that their containers may call the port.
+	marker *net.UnixConn
 }
-
-// filesOfPort is how many a port has.
-const filesOfPort = 2
 
 type ports []port
 
+func (p *port) take() (err error) {
+	if p.claim != nil {
+		return nil
+	}
+	if p.claim, err = bound(unix.SOCK_STREAM, p.address, false); err == nil {
+		p.marker, _ = net.ListenUnixgram("unixgram", &net.UnixAddr{Net: "unixgram", Name: "@sublet/port/" + p.address.String()})
+	}
+	return err
+}
+
 func (ps ports) close() {
 	for _, p := range ps {
-		_, _ = p.marker.Close(), p.listener.Close() // Either may be nil.
+		if _ = p.claim.Close(); p.marker != nil {
+			_ = p.marker.Close()
+		}
 	}
-}
-
-// useFDs calls use with some descriptors and then the ports', which stay open meanwhile.
-func (ps ports) useFDs(fds []int, use func([]int) error) error {
-	if len(ps) == 0 {
-		return use(fds)
-	}
-	listener, _ := ps[0].listener.SyscallConn() // Only a nil file fails.
-	marker, _ := ps[0].marker.SyscallConn()
-	return control(listener, func(first int) error {
-		return control(marker, func(second int) error { return ps[1:].useFDs(append(fds, first, second), use) })
-	})
-}
-
-// portsOf is the gateway's side of [ports.useFDs].
-func portsOf(files []*os.File, addresses []netip.AddrPort) (ps ports) {
-	for ; len(files) >= filesOfPort; files = files[filesOfPort:] {
-		ps = append(ps, port{addresses[len(ps)], files[0], files[1]})
-	}
-	return ps
 }
 
 func (ps ports) addresses() (addresses []netip.AddrPort) {
@@ -82,20 +73,29 @@ func (ps ports) variables(names []string) map[string]string {
 	return env
 }
 
-// open returns none after an error.
+var (
+	portsTried atomic.Uint64
+	firstPort  = uint64(rand.Uint32()) // Agents that share a node start apart.
+)
+
+// open goes around some ports, so that each rests for as long as it can. It returns none after an error.
 func (n NodePorts) open(count int, from []uint16) (opened ports, _ error) {
 	host, err := n.host()
 	if err != nil {
 		return nil, err
 	}
-	for tries := 0; len(opened) < count; tries++ {
-		p, err := openPort(netip.AddrPortFrom(host, uint16(nextOf(from))))
-		if err == nil {
+	err = errors.New("all of batch's are reserved")
+	for tries := 0; len(opened) < count && tries < len(from); tries++ {
+		p := port{address: netip.AddrPortFrom(host, from[(firstPort+portsTried.Add(1))%uint64(len(from))])}
+		if err = p.take(); err == nil {
 			opened = append(opened, p)
-		} else if !errors.Is(err, unix.EADDRINUSE) || tries >= len(from) {
-			opened.close()
-			return nil, sandbox.NodeFault(fmt.Errorf("opening a port: %w", err))
+		} else if !errors.Is(err, unix.EADDRINUSE) {
+			break
 		}
+	}
+	if len(opened) < count {
+		opened.close()
+		return nil, sandbox.NodeFault(errors.Join(fmt.Errorf("it found only %d of %d ports", len(opened), count), err))
 	}
 	return opened, nil
 }
@@ -130,129 +130,22 @@ func sourceFor(others []netip.Addr) (netip.Addr, bool) {
 	return netip.Addr{}, false
 }
 
-// openPort returns one that answers nobody yet.
-func openPort(address netip.AddrPort) (port, error) {
-	p, err := newPort(address)
+// bound returns a socket that has an address. With again, connections that linger there are no obstacle.
+func bound(kind int, address netip.AddrPort, again bool) (*os.File, error) {
+	fd, err := unix.Socket(int(familyOf(address.Addr()).number), kind|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return port{}, err
+		return nil, os.NewSyscallError("socket", err)
 	}
-	if err := p.bind(); err != nil {
-		ports{p}.close()
-		return port{}, err
+	var at unix.Sockaddr = &unix.SockaddrInet6{Addr: address.Addr().As16(), Port: int(address.Port())}
+	if address.Addr().Is4() {
+		at = &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}
 	}
-	return p, nil
-}
-
-// newPort returns one that is not bound yet. Its filter needs root.
-func newPort(address netip.AddrPort) (port, error) {
-	const flags = unix.SOCK_NONBLOCK | unix.SOCK_CLOEXEC
-	listener, unlistened := unix.Socket(familyOf(address.Addr()).number, unix.SOCK_STREAM|flags, 0)
-	marker, unmarked := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|flags, 0)
-	p := port{address, os.NewFile(uintptr(listener), "port"), os.NewFile(uintptr(marker), "marker")}
-	err := errors.Join(unlistened, unmarked)
-	if err == nil {
-		raw, _ := p.listener.SyscallConn() // Only a nil file fails.
-		err = errors.Join(holdCallers(raw), setOption(p.listener, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1))
+	if again {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) // Every socket has the option.
 	}
-	if err != nil {
-		ports{p}.close()
-		return port{}, err
+	if err := unix.Bind(fd, at); err != nil {
+		_ = unix.Close(fd)
+		return nil, os.NewSyscallError("bind", err)
 	}
-	return p, nil
-}
-
-// bind takes the port, and then marks it. It may be called again, whatever came of it.
-func (p *port) bind() error {
-	once := func(fd int, at unix.Sockaddr) error {
-		if err := unix.Bind(fd, at); !errors.Is(err, unix.EINVAL) {
-			return os.NewSyscallError("bind", err)
-		}
-		return nil
-	}
-	host, number := p.address.Addr(), int(p.address.Port())
-	var at unix.Sockaddr = &unix.SockaddrInet6{Addr: host.As16(), Port: number}
-	if host.Is4() {
-		at = &unix.SockaddrInet4{Addr: host.As4(), Port: number}
-	}
-	return ports{*p}.useFDs(nil, func(fds []int) error {
-		if err := once(fds[0], at); err != nil {
-			return err
-		}
-		if err := unix.Listen(fds[0], math.MaxInt32); err != nil { // The kernel cuts that down to somaxconn.
-			return os.NewSyscallError("listen", err)
-		}
-		switch bound, err := unix.Getsockname(fds[0]); bound := bound.(type) { // The choice may have been the kernel's.
-		case *unix.SockaddrInet4:
-			p.address = netip.AddrPortFrom(host, uint16(bound.Port))
-		case *unix.SockaddrInet6:
-			p.address = netip.AddrPortFrom(host, uint16(bound.Port))
-		default:
-			return os.NewSyscallError("getsockname", err)
-		}
-		return once(fds[1], &unix.SockaddrUnix{Name: markerOf(p.address).Name})
-	})
-}
-
-func addressOf(tcp net.Addr) netip.AddrPort {
-	a := tcp.(*net.TCPAddr).AddrPort()
-	return netip.AddrPortFrom(a.Addr().Unmap(), a.Port())
-}
-
-// isPublished reports whether an address of the node's is a container's port, and so open to other containers. An abstract socket says
-// so, which every gateway on the machine can see, no container can make, and which goes with the port.
-func isPublished(address netip.AddrPort) bool {
-	conn, err := net.DialUnix("unixgram", nil, markerOf(address))
-	if err == nil {
-		_ = conn.Close()
-	}
-	return err == nil
-}
-
-func markerOf(address netip.AddrPort) *net.UnixAddr {
-	return &net.UnixAddr{Net: "unixgram", Name: "@sublet/port/" + address.String()}
-}
-
-// portsSuffix makes, of the path of a container's report, that of the list of its ports.
-const portsSuffix = "-ports"
-
-// record lets any agent open the same ports again, if their gateway dies.
-func (ps ports) record(reportPath string) error {
-	if len(ps) == 0 {
-		return nil
-	}
-	text, err := json.Marshal(ps.addresses())
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(reportPath+portsSuffix, text, 0o600)
-}
-
-// reopenPorts returns none after an error. Their gateway binds them, since something else may have one for now.
-func reopenPorts(reportPath string) (opened ports, _ error) {
-	text, err := os.ReadFile(reportPath + portsSuffix)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	var addresses []netip.AddrPort
-	if err := errors.Join(err, json.Unmarshal(text, &addresses)); err != nil {
-		return nil, err
-	}
-	for _, address := range addresses {
-		p, err := newPort(address)
-		if err != nil {
-			opened.close()
-			return nil, err
-		}
-		opened = append(opened, p)
-	}
-	return opened, nil
-}
-
-// shut has callers wait, as they do before a container listens.
-func (ps ports) shut() {
-	for _, p := range ps {
-		if raw, err := p.listener.SyscallConn(); err == nil {
-			_ = holdCallers(raw) // It fails only once it is closed.
-		}
-	}
+	return os.NewFile(uintptr(fd), address.String()), nil
 }

@@ -97,6 +97,7 @@ func (p *Plugin) describe(pod *api.PodSandbox, c *api.Container) (s kubelet.Sand
 	s = kubelet.Sandbox{
 		Namespace: pod.GetNamespace(), Name: pod.GetName(), LogDir: pod.GetAnnotations()[logDirAnnotation],
 		Cgroup: p.Root.Child(pod.GetLinux().GetCgroupParent()).String(), ShowsOutput: pod.GetAnnotations()[lentpod.LastOutputAnnotation] == "true",
+		Work: lentpod.ParseWork(pod.GetAnnotations()[lentpod.WorkAnnotation]),
 	}
 	podDir := "/pods/" + pod.GetUid() + "/"
 	for _, m := range c.GetMounts() {

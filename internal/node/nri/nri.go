@@ -131,9 +131,11 @@ func (p *Plugin) StartContainer(_ context.Context, pod *api.PodSandbox, c *api.C
 	return nil
 }
 
-// UpdateContainer implements [stub.UpdateContainerInterface]. It comes before a container's resize in place.
-func (p *Plugin) UpdateContainer(_ context.Context, pod *api.PodSandbox, c *api.Container, _ *api.LinuxResources) ([]*api.ContainerUpdate, error) {
-	if !p.isLent(pod, c) {
+// UpdateContainer implements [stub.UpdateContainerInterface]. It comes before a container's resize in place. The kubelet's CPU manager
+// also sends one to every container whenever the shared CPUs change. That names no size, and a hold would claim each pod's whole request.
+func (p *Plugin) UpdateContainer(_ context.Context, pod *api.PodSandbox, c *api.Container, to *api.LinuxResources) ([]*api.ContainerUpdate, error) {
+	sized := to.GetCpu().GetShares().GetValue() != 0 || to.GetCpu().GetQuota().GetValue() != 0 || to.GetMemory().GetLimit().GetValue() != 0
+	if sized && !p.isLent(pod, c) {
 		p.hold(pod, 0)
 	}
 	return nil, nil

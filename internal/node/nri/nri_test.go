@@ -90,13 +90,24 @@ func TestAResizeIsHeldLikeAStart(t *testing.T) {
 	h.Arm(host.Watch{Beat: mono.Now().Add(time.Hour)}) // Nobody lets it go.
 	n.Service("a")
 	runtime := startRuntime(t, startPlugin(t, &Plugin{RunDir: n.RunDir, Root: n.Scope.Parent}))
+	resize := &api.LinuxResources{Cpu: &api.LinuxCPU{Shares: api.UInt64(2), Cpus: "0"}}
 	linuxtest.Eventually(t, "a resize waits", func() bool { // The first may come before the runtime lists the plugin.
 		began := time.Now()
 		_, err := runtime.UpdateContainer(t.Context(), &api.UpdateContainerRequest{
-			Pod: &api.PodSandbox{Name: "a", Linux: &api.LinuxPodSandbox{CgroupParent: "/a"}}, Container: &api.Container{}, LinuxResources: &api.LinuxResources{},
+			Pod: &api.PodSandbox{Name: "a", Linux: &api.LinuxPodSandbox{CgroupParent: "/a"}}, Container: &api.Container{}, LinuxResources: resize,
 		})
 		return err == nil && time.Since(began) > host.LongestHold-host.Step
 	})
+}
+
+func TestANewSetOfCPUsIsNoResize(t *testing.T) {
+	p, pod := &Plugin{RunDir: t.TempDir(), Root: root, Log: slog.New(slog.DiscardHandler)}, &api.PodSandbox{Linux: &api.LinuxPodSandbox{CgroupParent: "/a"}}
+	asContainerdGivesIt := &api.LinuxResources{
+		Cpu: &api.LinuxCPU{Shares: api.UInt64(0), Quota: api.Int64(0), Period: api.UInt64(0), Cpus: "2-7"}, Memory: &api.LinuxMemory{Limit: api.Int64(0)},
+	}
+	if _, err := p.UpdateContainer(t.Context(), pod, &api.Container{}, asContainerdGivesIt); err != nil || p.last != (lastHold{}) {
+		t.Errorf("the pod was held, and so claimed its whole request (%v)", err)
+	}
 }
 
 func TestStartsInLineAreHeldNoLongerThanOneAndNoneFails(t *testing.T) {

@@ -40,10 +40,10 @@ func (p *Plugin) withRuns(pod *api.PodSandbox, c *api.Container, do func(kubelet
 
 // StopContainer implements [stub.StopContainerInterface]. It comes at each exit that the runtime sees. An older containerd gives no code.
 func (p *Plugin) StopContainer(_ context.Context, pod *api.PodSandbox, c *api.Container) ([]*api.ContainerUpdate, error) {
-	note := kubelet.Runs.Know
-	if c.GetExitCode() != 0 {
-		note = kubelet.Runs.Failed
+	if gate, err := linux.PodGate(p.RunDir, pod.GetUid()); err == nil && c.GetFinishedAt() != 0 {
+		_ = gate.Stopped(c.GetId(), c.GetExitCode()) // Without it, a kill leaves more to the kubelet.
 	}
+	note := func(r kubelet.Runs) error { return r.Stopped(c.GetId(), c.GetExitCode()) }
 	_ = p.withRuns(pod, c, note) // The admission may be over. Otherwise the older note stands, which allows no more than this one.
 	return nil, nil
 }

@@ -33,6 +33,35 @@ type Files struct {
 	Mounts     []string          // Where it sees folders of the node's.
 	Message    bool              // It may leave a termination message, and need not.
 	MaxSize    grant.Bytes       // Of each file.
+	// Spare returns what the disk of the logs has above its reserve. A copy that would take that fails with [ErrNoRoom]. It may be nil.
+	Spare func() (grant.Bytes, error)
+}
+
+// ErrNoRoom ends one container, where a short disk would end all.
+var ErrNoRoom = errors.New("the node's disk has no room for a copy of it above its reserve")
+
+func alwaysFits(int64) error { return nil }
+
+// fitsIn returns a check that so many more bytes may be written. Old logs give way, as they do on a short disk.
+func (s *Logs) fitsIn(spare func() (grant.Bytes, error)) func(size int64) error {
+	const forOthers = 4 * grant.MiB // They may be writing just now.
+	if spare == nil {
+		return alwaysFits
+	}
+	look := func(size int64) error {
+		room, err := spare()
+		if err == nil && grant.Bytes(size) > room-forOthers {
+			return ErrNoRoom
+		}
+		return err
+	}
+	return func(size int64) error {
+		if look(size) == nil {
+			return nil
+		}
+		s.DropLong()
+		return look(size)
+	}
 }
 
 // Defect is what is wrong with the named files through the command's own doing, so that no other node would do better.
@@ -63,12 +92,13 @@ func (s *Logs) collect(id container.ID, files Files) (Defect, error) {
 	}
 	var missing []string
 	var defect Defect
+	fits := s.fitsIn(files.Spare)
 	for _, name := range slices.Sorted(maps.Keys(files.Named)) {
 		var err error
 		if files.Pack && container.IsArchive(name) {
-			err = keepArchive(left, files.Named[name], name, s.filePath(id, name), files.MaxSize)
+			err = keepArchive(left, files.Named[name], name, s.filePath(id, name), files.MaxSize, fits)
 		} else {
-			err = keepFile(left, files.Named[name], s.filePath(id, name), files.MaxSize)
+			err = keepFile(left, files.Named[name], s.filePath(id, name), files.MaxSize, fits)
 		}
 		_, unkeepable := errors.AsType[unkeepableError](err)
 		switch {
@@ -104,7 +134,7 @@ func blamed(err error) error {
 	return err
 }
 
-func keepFile(left *remains, inScratch, as string, limit grant.Bytes) error {
+func keepFile(left *remains, inScratch, as string, limit grant.Bytes, fits func(int64) error) error {
 	path, err := left.find(inScratch)
 	var info fs.FileInfo
 	if err == nil {
@@ -122,7 +152,7 @@ func keepFile(left *remains, inScratch, as string, limit grant.Bytes) error {
 	}
 	switch err := os.Link(path, as); {
 	case errors.Is(err, unix.EXDEV), errors.Is(err, unix.EMLINK): // Scratch space, or the image, has a disk of its own.
-		return copyFile(path, as)
+		return copyFile(path, as, info.Size(), fits)
 	case errors.Is(err, fs.ErrExist):
 		return nil
 	default:
@@ -130,32 +160,65 @@ func keepFile(left *remains, inScratch, as string, limit grant.Bytes) error {
 	}
 }
 
-func copyFile(path, as string) error {
+// copyFile keeps the file's holes, which have counted against no bound.
+func copyFile(path, as string, size int64, fits func(int64) error) error {
 	from, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer from.Close()
-	return writeAs(as, func(to io.Writer) error {
-		_, err := io.Copy(to, from)
-		return err
+	return writeAs(as, fits, func(to *yielding) error {
+		if err := to.to.Truncate(size); err != nil {
+			return err
+		}
+		for at := int64(0); ; {
+			data, err := from.Seek(at, unix.SEEK_DATA)
+			if errors.Is(err, unix.ENXIO) { // The rest is a hole.
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if at, err = from.Seek(data, unix.SEEK_HOLE); err != nil {
+				return err
+			}
+			if err := fits(at - data); err != nil {
+				return err
+			}
+			if _, err := to.to.Seek(data, io.SeekStart); err != nil {
+				return err
+			}
+			if _, err := io.CopyN(to, io.NewSectionReader(from, data, at-data), at-data); err != nil {
+				return err
+			}
+		}
 	})
 }
 
-// yielding rests between writes, while the services need the CPU.
-type yielding struct{ to io.Writer }
-
-func (y yielding) Write(b []byte) (int, error) {
-	chore.Yield()
-	return y.to.Write(b)
+// yielding rests between writes, while the services need the CPU. Its pages are not batch's, so it also waits for them every few MiB.
+type yielding struct {
+	to        *os.File
+	fits      func(size int64) error
+	unwritten int
 }
 
-func writeAs(as string, write func(io.Writer) error) error {
+func (y *yielding) Write(b []byte) (int, error) {
+	chore.Yield()
+	if err := y.fits(int64(len(b))); err != nil {
+		return 0, err
+	}
+	n, err := y.to.Write(b)
+	if y.unwritten += n; err == nil && y.unwritten >= writeBackEvery {
+		y.unwritten, err = 0, writeBack(y.to.Name())
+	}
+	return n, err
+}
+
+func writeAs(as string, fits func(int64) error, write func(*yielding) error) error {
 	to, err := os.Create(as + ".new")
 	if err != nil {
 		return err
 	}
-	err = write(yielding{to})
+	err = write(&yielding{to: to, fits: fits})
 	if err := cmp.Or(err, to.Close()); err != nil {
 		_ = os.Remove(to.Name()) // A full disk needs the room.
 		return err

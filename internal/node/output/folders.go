@@ -30,7 +30,7 @@ func Probe(name string, pack bool) string {
 }
 
 // keepArchive packs an output that is a folder or a glob.
-func keepArchive(left *remains, probe, name, as string, limit grant.Bytes) error {
+func keepArchive(left *remains, probe, name, as string, limit grant.Bytes, fits func(int64) error) error {
 	top, err := securejoin.SecureJoinVFS("/", filepath.Dir(AsSeen(probe, left.checkpoint)), left)
 	if err != nil {
 		return blamed(err)
@@ -58,7 +58,7 @@ func keepArchive(left *remains, probe, name, as string, limit grant.Bytes) error
 	case listed.Empty() && isGlob:
 		return errMissing
 	}
-	return cmp.Or(writeAs(as, listed.Pack), badLink)
+	return cmp.Or(writeAs(as, fits, func(to *yielding) error { return listed.Pack(to) }), badLink)
 }
 
 // subtree is the [archive.Tree] beneath one of a container's folders, whose path holds no link.

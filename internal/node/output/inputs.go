@@ -8,7 +8,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -167,7 +166,7 @@ func (in *Inputs) download(ctx context.Context, at store.ChunkPlace, path string
 		return err
 	}
 	size.Store(int64(content.Len()))
-	err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), writeAs(path, func(to io.Writer) error {
+	err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), writeAs(path, alwaysFits, func(to *yielding) error {
 		_, err := content.WriteTo(to)
 		return err
 	}))

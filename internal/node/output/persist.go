@@ -72,7 +72,7 @@ func Persist(ctx context.Context, call func(context.Context) error) error {
 
 func isFinal(err error) bool {
 	return err == nil || errors.Is(err, store.ErrTooLarge) || errors.Is(err, store.ErrSuperseded) || errors.Is(err, store.ErrNoChunk) ||
-		errors.Is(err, store.ErrDamaged)
+		errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrUnchecked)
 }
 
 // outlastStore is Persist for the only copy of something. It goes on for as long as the store takes nothing at all from this node,

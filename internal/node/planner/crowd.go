@@ -45,3 +45,13 @@ func (c crowd) spare(batch float64) float64 { return c.capacity - c.demand - bat
 func (c crowd) leaving(spare float64) float64 {
 	return max(0, c.capacity-c.demand-spare) / c.cost(c.room())
 }
+
+// shieldedLimit is the most batch that leaves so many spare cores to services which get any of its cores at once. All that it
+// takes from them is then its burden.
+func (c crowd) shieldedLimit(spare float64) float64 {
+	beyond := c.capacity - c.demand - spare
+	if beyond >= c.room()*c.burden() {
+		return c.capacity
+	}
+	return max(0, beyond) / max(c.burden(), 1e-3)
+}

@@ -10,7 +10,7 @@ import (
 
 func TestPatienceCountsFromWhenAContainerFellBehind(t *testing.T) {
 	n := warmNode()
-	n.d.Sharing = grant.DefaultSharing
+	n.in.Sharing = grant.DefaultSharing
 	_ = n.Start("a", &container.Spec{Request: size(4, 1)})
 	n.run(15 * time.Second)
 	surge := n.Now

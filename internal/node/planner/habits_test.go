@@ -1,13 +1,11 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/host/hosttest"
 	"sublet.example/sublet/mono"
@@ -33,19 +31,23 @@ func TestAHabitThatWasOverDoesNotReturnAsTheNewContainersAge(t *testing.T) {
 
 // The span grows twelve times as fast as a container ages, so no peak leaves it within the hour.
 func TestAHabitEndsOnceItsPeakIsOverdueThoughContainersRunOn(t *testing.T) {
-	for _, c := range []struct{ gap, holds, over time.Duration }{
-		{time.Minute, 4 * time.Minute, 6 * time.Minute}, {4 * time.Minute, 5 * time.Minute, 6 * time.Minute}, {20 * time.Minute, 25 * time.Minute, 30 * time.Minute},
+	for _, c := range []struct {
+		surges           int
+		gap, holds, over time.Duration
+	}{
+		{2, time.Minute, 4 * time.Minute, 6 * time.Minute}, {2, 4 * time.Minute, 5 * time.Minute, 6 * time.Minute}, {3, 20 * time.Minute, 25 * time.Minute, 30 * time.Minute},
 	} {
 		h, now := habits{life: time.Hour.Seconds()}, mono.Time(1)
-		for range 2 {
+		for range c.surges {
 			now = now.Add(c.gap)
 			for i, used := range []float64{0, 3, 0} {
 				h.memoryPeaks.add(now.Add(time.Duration(i)*time.Second), used, 0.1)
 			}
+			h.memoryRise(now.Add(2*time.Second), 0, 4)
 		}
 		_, _, early := h.memoryRise(now.Add(c.holds), 0, 4)
 		if _, _, late := h.memoryRise(now.Add(c.over), 0, 4); !early || late {
-			t.Errorf("after two surges %v apart, room is kept at %v: %t, and at %v: %t", c.gap, c.holds, early, c.over, late)
+			t.Errorf("after %d surges %v apart, room is kept at %v: %t, and at %v: %t", c.surges, c.gap, c.holds, early, c.over, late)
 		}
 	}
 }
@@ -54,7 +56,7 @@ func TestAHabitEndsOnceItsPeakIsOverdueThoughContainersRunOn(t *testing.T) {
 func TestAnEmptyNodeLendsMemoryWithinEightMinutesOfASecondSurge(t *testing.T) {
 	const gap, climb, top, wait = 444 * time.Second, 2800 * time.Millisecond, 17200 * time.Millisecond, 8 * time.Minute
 	n := &node{Host: hosttest.New(size(8, 3.8), size(1, 0.4)), policy: New(nil)}
-	n.d.Sharing = grant.DefaultSharing
+	n.in.Sharing = grant.DefaultSharing
 	n.run(time.Minute)
 	usual, open := n.Use, n.d.Offer.Memory
 	for _, id := range []container.ID{"first", "second"} {
@@ -67,11 +69,9 @@ func TestAnEmptyNodeLendsMemoryWithinEightMinutesOfASecondSurge(t *testing.T) {
 		n.run(top)
 		n.Use = usual
 	}
-	var broken error
 	if n.run(wait); n.d.Offer.Memory < open/2 {
-		broken = fmt.Errorf("after %d kills it offers %v of %v, bound by %v", len(n.Kills), n.d.Offer.Memory, open, n.d.Usage.Bound)
+		t.Errorf("after %d kills it offers %v of %v, bound by %v", len(n.Kills), n.d.Offer.Memory, open, n.d.Usage.Bound)
 	}
-	knownbug.Shows(t, "two-surges-close-a-node", `^after 2 kills it offers \d+Mi of 3\.1Gi, bound by history$`, broken)
 	if n.run(3 * time.Minute); n.d.Offer.Memory < open/2 {
 		t.Errorf("once a third surge is overdue, it offers %v of %v", n.d.Offer.Memory, open)
 	}

@@ -137,7 +137,7 @@ func TestAContainerThatWaitedOutADipIsNotKilledAsItCatchesUp(t *testing.T) {
 func TestAnAgentThatStartsInARaceKillsAtItsFirstLook(t *testing.T) {
 	n := warmNode()
 	n.fill(12)
-	n.policy, n.d = New(nil), Decision{Inherited: host.Watch{Beat: n.Now, Used: n.Use.Memory, WakeAt: n.d.Limits.WakeAt}}
+	n.policy, n.d, n.in = New(nil), Decision{}, Inputs{Inherited: host.Watch{Beat: n.Now, Used: n.Use.Memory, WakeAt: n.d.Limits.WakeAt}}
 	n.Use.Memory += 35 * grant.GiB
 	if n.run(host.Step); len(n.Kills) == 0 || !n.d.Limits.Hurry {
 		t.Errorf("it killed %v, under %+v", n.Kills, n.d.Limits)

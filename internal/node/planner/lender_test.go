@@ -22,6 +22,7 @@ var size = hosttest.Size
 type node struct {
 	*hosttest.Host
 	policy Policy
+	in     Inputs
 	d      Decision
 	offers []grant.Resources // Each new one.
 }
@@ -44,7 +45,9 @@ func (n *node) run(d time.Duration) {
 		_ = n.Sample(&s)
 		before := n.d.Offer
 		n.d.Evict = n.d.Evict[:0]
-		n.policy.Decide(&s, n.Containers(), &n.d)
+		n.in.Sample, n.in.Containers = &s, n.Containers()
+		n.policy.Decide(&n.in, &n.d)
+		n.in.Inherited = host.Watch{}
 		for _, e := range n.d.Evict {
 			n.Kill(e.ID, e.Why)
 		}
@@ -158,7 +161,7 @@ func TestInterferenceIsLearnedAndLeftRoomFor(t *testing.T) {
 				tight++
 			}
 		}
-		learned := n.policy.(*bounded).Policy.(*lender).estimate.interference
+		learned := n.policy.(*bounded).inner.(*lender).estimate.interference
 		if tight > 0 || math.Abs(learned-interference) > 0.04 || n.Limits.CPU < grant.Core {
 			t.Errorf("at %v: learned %.2f, left too little in %d steps, and ended with a limit of %v", interference, learned, tight, n.Limits.CPU)
 		}

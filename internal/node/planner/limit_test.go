@@ -15,10 +15,11 @@ type pressed struct {
 	stalled time.Duration
 }
 
-func (p *pressed) Decide(s *host.Sample, containers []host.Container, d *Decision) {
+func (p *pressed) Decide(in *Inputs, d *Decision) {
+	s := in.Sample
 	p.stalled += time.Duration(p.share * float64(host.Step))
 	s.Services[0].Stalled = p.stalled
-	p.Policy.Decide(s, containers, d)
+	p.Policy.Decide(in, d)
 }
 
 // busyNode has services at three quarters of the machine, beside batch.

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// probation is how long a service counts at its request, or at its workload's last use, before its own use counts.
+	// probation is how long a service counts at its request, or at its last use, before its own use counts.
 	probation = 10 * time.Second
-	// maxWorkloads bounds the workloads that a node remembers.
+	// maxWorkloads bounds the workloads and services that a node remembers, beside those that it has.
 	maxWorkloads = 256
 	// longestSpan is the longest gap that a rate is taken over. After a longer one the old counters say nothing of now.
 	longestSpan = 2 * time.Second
@@ -41,6 +41,8 @@ type reading struct {
 // replica is what the meter remembers of one running service.
 type replica struct {
 	instance     uint64
+	names        [2]string // Its own, and its workload's.
+	mostMemory   float64   // In GiB.
 	seenAt       mono.Time
 	cpu, stalled time.Duration
 	rate         float64
@@ -53,10 +55,10 @@ type replica struct {
 type meter struct {
 	at                         mono.Time
 	other, batch, batchStalled time.Duration
-	otherUsual                 float64   // As in replica.
-	began                      mono.Time // Its first rate.
-	replicas                   []replica // In the order of the last sample's services.
-	workloads                  map[string]load
+	otherUsual                 float64         // As in replica.
+	began                      mono.Time       // Its first rate.
+	replicas                   []replica       // In the order of the last sample's services.
+	workloads                  map[string]load // The last use, by both of a replica's names.
 	last                       reading
 	queueing                   queueing
 }
@@ -89,7 +91,7 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 			k.rate = rate(v.CPU, k.cpu)
 			r.pressure = max(r.pressure, rate(v.Stalled, k.stalled))
 		}
-		k.cpu, k.stalled = v.CPU, v.Stalled
+		k.cpu, k.stalled, k.mostMemory = v.CPU, v.Stalled, max(k.mostMemory, v.Memory.GiB())
 		r.used += k.rate
 		weigh(v.Name, k.rate, &k.usual, k.seenAt)
 		if s.At.Sub(k.seenAt) < probation {
@@ -144,6 +146,14 @@ func (m *meter) match(s *host.Sample) {
 		return
 	}
 	old := m.replicas
+	for _, k := range old {
+		ended := !slices.ContainsFunc(s.Services, func(v host.Service) bool { return v.Instance == k.instance })
+		if ended && m.at.Sub(k.seenAt) < probation && k.mostMemory > 0 { // A short life can only raise what a long one has shown.
+			for _, name := range k.names {
+				m.workloads[name] = m.workloads[name].max(load{k.usual, k.mostMemory})
+			}
+		}
+	}
 	m.replicas = make([]replica, len(s.Services))
 	for i := range s.Services {
 		v := &s.Services[i]
@@ -151,24 +161,35 @@ func (m *meter) match(s *host.Sample) {
 			m.replicas[i] = old[j]
 			continue
 		}
-		expected, known := m.workloads[v.Workload]
-		if !known {
-			expected = loadOf(v.Request)
-		}
-		m.replicas[i] = replica{instance: v.Instance, seenAt: s.At, rate: expected.cpu, expected: expected}
+		expected := m.expected(v)
+		m.replicas[i] = replica{instance: v.Instance, names: [2]string{v.Name, v.Workload}, seenAt: s.At, rate: expected.cpu, expected: expected}
 	}
+}
+
+// expected returns the last use of a service of the same name. One workload may hold unlike services, so another's use counts
+// only without that, and only up to this one's request.
+func (m *meter) expected(v *host.Service) load {
+	if own, known := m.workloads[v.Name]; known {
+		return own
+	}
+	request := loadOf(v.Request)
+	if other, known := m.workloads[v.Workload]; known {
+		return load{min(other.cpu, request.cpu), min(other.memory, request.memory)}
+	}
+	return request
 }
 
 // learn notes each proven service's use for its successors, and returns the sum of the requests.
 func (m *meter) learn(s *host.Sample) (requested grant.Resources) {
-	if len(m.workloads) > max(maxWorkloads, len(s.Services)) {
+	if len(m.workloads) > maxWorkloads+2*len(s.Services) {
 		clear(m.workloads) // Those still here come straight back.
 	}
 	for i := range s.Services {
 		v, k := &s.Services[i], &m.replicas[i]
 		requested = requested.Add(v.Request)
 		if s.At.Sub(k.seenAt) >= probation {
-			m.workloads[v.Workload] = load{k.rate, v.Memory.GiB()}
+			use := load{k.rate, v.Memory.GiB()}
+			m.workloads[v.Name], m.workloads[v.Workload] = use, use
 		}
 	}
 	return requested

@@ -10,7 +10,7 @@ import (
 
 func overcommittingNode() *node {
 	n := newNode(nil)
-	n.d.Sharing = grant.DefaultSharing
+	n.in.Sharing = grant.DefaultSharing
 	n.run(30 * time.Second)
 	return n
 }
@@ -46,12 +46,12 @@ func TestASqueezedNodeAdmitsNothingAndReopensSoonAfterTheSurge(t *testing.T) {
 
 func TestANodeFollowsAChangeOfItsPoolsTerms(t *testing.T) {
 	n := overcommittingNode()
-	n.d.Sharing = grant.Sharing{}
+	n.in.Sharing = grant.Sharing{}
 	n.run(time.Minute)
 	if n.d.Offer.CPU != 18*grant.Core {
 		t.Errorf("without overcommit it offers %v", n.d.Offer)
 	}
-	n.d.Sharing = grant.DefaultSharing
+	n.in.Sharing = grant.DefaultSharing
 	n.run(20 * time.Second)
 	if n.d.Offer.CPU < 28*grant.Core {
 		t.Errorf("with it again, it offers %v", n.d.Offer)

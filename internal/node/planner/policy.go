@@ -6,14 +6,13 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/envelope"
-	"sublet.example/sublet/internal/node/host"
 )
 
 // Policy is a node's lending rule. The agent applies it, and adds what the protocol asks: leases, stops and drains.
 type Policy interface {
 	// Decide is called with each good sample: at every host.Step, and sometimes between two.
 	// It fills d, which holds its previous decision with Evict emptied.
-	Decide(s *host.Sample, containers []host.Container, d *Decision)
+	Decide(in *Inputs, d *Decision)
 	// History returns what a later agent should know, or nil.
 	History() []byte
 }
@@ -21,11 +20,17 @@ type Policy interface {
 // Maker builds a Policy from an earlier agent's History, which may be nil or damaged.
 type Maker func(history []byte) Policy
 
-// Decision is what a Policy wants now.
+// Inputs is what a Policy decides from. It must not change them.
+type Inputs = envelope.Inputs
+
+// Decision is what a Policy wants now: its orders, and what it has to report.
 type Decision struct {
 	envelope.Orders
-	// Inherited is the last agent's Watch, in the first decision only. A race for memory may be under way.
-	Inherited host.Watch
-	Outlook   grant.Outlook
-	Usage     link.Usage // The agent fills in Limit.
+	Outlook grant.Outlook
+	// Usage is reported to the broker. The agent fills in its Limit.
+	Usage link.Usage
+	// SlowAlone names a service whose probe shows distress that stopping batch did not end.
+	SlowAlone string
+	// Advice is the envelope's. It is zero for a Policy that runs outside of one.
+	Advice envelope.Advice
 }

@@ -3,11 +3,15 @@
 package proc
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
+	"strconv"
 	"sync"
 
+	securejoin "github.com/cyphar/filepath-securejoin"
 	"golang.org/x/sys/unix"
 )
 
@@ -16,6 +20,24 @@ import (
 
 // HostRoot leads to the machine's own files, also from a container that shares the machine's PID namespace.
 const HostRoot = "/proc/1/root"
+
+// OnHost returns the way through [HostRoot] to one of the machine's paths. It follows the links itself, since the kernel would take an
+// absolute one from this process's own root.
+func OnHost(path string) string {
+	followed, err := securejoin.SecureJoin(HostRoot, path)
+	if err != nil { // The caller meets that error too.
+		return filepath.Join(HostRoot, path)
+	}
+	return followed
+}
+
+// LeadsPIDNamespace reports whether a process is the first of its PID namespace.
+func LeadsPIDNamespace(pid int) (bool, error) {
+	status, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status")
+	_, pids, _ := bytes.Cut(status, []byte("\nNSpid:"))
+	pids, _, _ = bytes.Cut(pids, []byte("\n"))
+	return bytes.HasSuffix(pids, []byte("\t1")), err
+}
 
 // InNamespace calls f on a thread that has entered an IPC, a network or a mount namespace. Calls for the last kind take turns.
 func InNamespace(namespace *os.File, f func() error) error {

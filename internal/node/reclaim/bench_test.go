@@ -6,14 +6,14 @@ import (
 	"sublet.example/sublet/grant"
 )
 
-// An agent plays several races at each step, and they are a third of what that costs.
-func BenchmarkRace(b *testing.B) {
-	t := Tolerance{Budget: 2.5, MostForOne: 1.25, MostForAll: 10, MostEmptying: 1.5, Cores: 32, fastest: 32 * AnySurge.Growth}
+// An agent runs the model several times at each step, and that is a third of what that costs.
+func BenchmarkModel(b *testing.B) {
+	t := Tolerance{Budget: 2.5, MostForOne: 1.25, MostForAll: 10, Cores: 32, fastest: 32 * AnySurge.Growth}
 	var pages []Pages
 	for i := range 20 {
 		pages = append(pages, Pages{Request: grant.Bytes(1+i*7%4) * grant.GiB}.Filled(0.93))
 	}
-	var r Race
+	var r Model
 	for b.Loop() {
 		r.Fits(pages, &t, 64*grant.GiB)
 	}

@@ -10,12 +10,14 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/unit"
 )
 
 // Demand is what one rule needs back from batch. A rule names no victim: [Choose] does.
 type Demand struct {
-	Size Size            // The resource, as each container holds it.
-	Keep grant.Resources // How much of it batch may keep.
+	// Size says how much of the demanded resource each container holds, and Keep how much of it batch may keep.
+	Size Size
+	Keep grant.Resources
 	// Only, if set, limits the containers that may be killed for it.
 	Only func(*host.Container) bool
 	// Within is the time left until the victims must be killed, or Soon.
@@ -47,8 +49,8 @@ type Victim struct {
 	For *Demand
 }
 
-// Cost returns the core-seconds that it takes to free the victim.
-func (v Victim) Cost() float64 { return PagesOf(v.Container).Cost() }
+// Cost returns what it takes to free the victim.
+func (v Victim) Cost() unit.CoreSeconds { return PagesOf(v.Container).Cost() }
 
 // BatchOf sums up some victims.
 func BatchOf(chosen []Victim) (b Batch) {
@@ -63,9 +65,9 @@ func (v Victim) End() container.End {
 	end := v.For.Why()
 	if p := PagesOf(v.Container); p.MostlyOverhead() && end.Reason == container.ReclaimedMemory {
 		o := &v.Overhead
-		end.Detail = fmt.Sprintf("it was slow to free for its %d processes, %d threads, %v of mapped files and shared pages, and %v of open files and mappings; %s",
+		end.Detail = fmt.Sprintf("it was slow to free for its %d processes, %d threads, %v of mapped files and shared pages, and %v of open files, mappings and watches; %s",
 			o.Processes, o.Threads, o.Mapped, o.Objects, end.Detail)
-		if v.For.alone { // Overhead comes too quickly for a pause, after which the planner would have said this.
+		if v.For.alone { // The planner gives this cause to a container that stays paused, but overhead grows too quickly for a pause.
 			end.Cause, end.SmallPages = container.CauseSlowToFree, p.AsSmall()
 		}
 	}

@@ -1,27 +1,27 @@
 package reclaim
 
-import "sublet.example/sublet/internal/node/host"
+import (
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/unit"
+)
 
-// What it costs to end a process, and each of its threads.
-const processPrice, threadPrice = 100e-6, 25e-6
-
-// overhead is a [host.Overhead] in core-seconds. It is priced once for a reading, which may play dozens of races.
+// overhead is the price of a [host.Overhead]. It is worked out once for a reading, which may run the model dozens of times.
 type overhead struct {
-	cost   float64
-	spread float64 // The part of cost that is paid beside the largest process.
-	mapped float64 // The part that rises with crowding.
-	busy   float64 // The most cores that the processes take over one step.
+	cost   unit.CoreSeconds
+	spread unit.CoreSeconds // This part of cost is paid on other cores than the largest process's.
+	mapped unit.CoreSeconds // This part of cost rises with crowding.
+	busy   unit.Cores       // The processes take at most so many cores over one step.
 }
 
 func overheadOf(o *host.Overhead) overhead {
-	mapped := mappedPrice * float64(o.Mapped+o.Files/2)
-	apart := mapped + processPrice*float64(o.Processes) // Each process pays this on a core of its own.
+	mapped := unit.CoreSeconds(mappedPrice * float64(o.Mapped+o.Files/2))
+	apart := mapped + processPrice*unit.CoreSeconds(o.Processes) // Each process pays this on a core of its own.
 	priced := overhead{
-		cost: apart + threadPrice*float64(o.Threads) + objectPrice*float64(o.Objects), mapped: mapped,
-		busy: min(float64(o.Processes), apart/host.Step.Seconds()),
+		cost:   apart + threadPrice*unit.CoreSeconds(o.Threads) + unit.CoreSeconds(objectPrice*float64(o.Objects)),
+		mapped: mapped, busy: min(unit.Cores(o.Processes), inOneStep(apart)),
 	}
 	if o.Spread > 1 {
-		priced.spread = apart * (1 - 1/min(o.Spread, contendedAt))
+		priced.spread = apart.Times(1 - 1/min(o.Spread, contendedAt))
 	}
 	return priced
 }

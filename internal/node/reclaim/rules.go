@@ -9,61 +9,65 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/unit"
 )
 
 func bytes(n grant.Bytes) grant.Resources { return grant.Resources{Memory: n} }
 
-// coreSeconds is a cost as a resource: a core for each core-second, rounded up.
-func coreSeconds(cost float64) grant.Resources {
-	return grant.Resources{CPU: grant.MilliCPU(cost*float64(grant.Core)) + 1}
+// asResource lets a cost be demanded like any resource. It has a core for each core-second, rounded up.
+func asResource(cost unit.CoreSeconds) grant.Resources {
+	return grant.Resources{CPU: grant.MilliCPU(float64(cost)*float64(grant.Core)) + 1}
 }
 
 var (
 	requested Size = func(k *host.Container) grant.Resources { return bytes(k.Request.Memory) }
 	// Teardown sizes a container by what it costs to free, with a core for each core-second.
-	Teardown Size = func(k *host.Container) grant.Resources { return coreSeconds(PagesOf(k).Cost()) }
+	Teardown Size = func(k *host.Container) grant.Resources { return asResource(PagesOf(k).Cost()) }
 )
 
 func because(format string, args ...any) container.End {
 	return container.End{Reason: container.ReclaimedMemory, Detail: fmt.Sprintf(format, args...)}
 }
 
-// Needs appends the demands of the memory that services have taken, or will have before the next kill could free it.
+// Needs appends the demands for the memory that services have taken, or will have before a later kill could free it.
 func (n *Node) Needs(demands []Demand) []Demand {
-	demands = n.ForRace(demands)
+	demands = n.ForShortage(demands)
 	if !n.Fitted() {
 		demands = append(demands, n.forRequests()...)
 	}
 	return demands
 }
 
-// ForRace appends the part of those that can't wait for a step.
-func (n *Node) ForRace(demands []Demand) []Demand {
-	if n.Racing {
+// ForShortage appends the part of Needs that can't wait for a step.
+func (n *Node) ForShortage(demands []Demand) []Demand {
+	if n.RunningOut {
 		demands = append(demands, n.forPages())
 	}
 	return demands
 }
 
 func (n *Node) whyNeeded() container.End {
-	return because("%s; a reserve of %v left %v, and batch held %v",
-		n.DescribeUse(), n.Reserve, max(0, n.Idle-n.Reserve), Allocated(n.containers).Memory)
+	m := &n.Memory
+	return because("%s; a reserve of %v left %v, and batch held %v", m.DescribeUse(), m.Reserve, max(0, m.Idle-m.Reserve), Allocated(n.containers).Memory)
 }
 
-// forPages frees pages a step ahead of the services. It looks further only if they would outrun later kills.
+// forPages frees only the pages that a kill at the next reading would free too late, since a growth may stop at any moment. It looks
+// further only if the services would outrun later kills.
 func (n *Node) forPages() Demand {
-	ahead, window := host.Step, host.Step.Seconds()/2
+	m := &n.Memory
+	ahead, window := m.imminent(), 2*KillLatency.Seconds() // A victim counts for what it frees within the window.
 	if n.outrun() {
-		ahead, window = max(ahead, seconds(n.outcome.stallUntil)), max(n.outcome.stallFrom, KillLatency.Seconds())
+		ahead, window = m.Grown(max(host.Step, unit.Duration(n.outcome.stallUntil))), max(n.outcome.stallFrom, KillLatency.Seconds())
 	}
 	freed := Size(func(k *host.Container) grant.Resources { return bytes(PagesOf(k).freedIn(window)) })
 	coming := Total(n.containers, freed.If(func(k *host.Container) bool { return !n.stuck(k) })).Memory
-	return Demand{Size: freed, Only: n.Exposed, Keep: bytes(n.Free + coming - n.Grown(ahead) - n.Reserve/4), Why: n.whyNeeded}
+	return Demand{Size: freed, Only: n.Exposed, Keep: bytes(m.Free + coming - ahead - m.Reserve/4), Why: n.whyNeeded}
 }
 
 // forRequests brings the containers' requests within what the services leave. Within the lowest priority, it prefers victims that
 // can be gone in the time left.
 func (n *Node) forRequests() []Demand {
+	m, t := &n.Memory, &n.Tolerance
 	left, ahead := n.fitWithin(), time.Duration(0)
 	if left < Recovery-3*host.Step {
 		ahead = 2 * host.Step
@@ -78,59 +82,72 @@ func (n *Node) forRequests() []Demand {
 			staying, lowest = staying+p.Request, min(lowest, p.Priority)
 		}
 	}
-	// Under steady growth one victim overlaps the next, and the requests would never fit. So the last ones make room until all are gone.
-	if staying > n.Idle-n.Grown(n.Slowest(dying)+2*host.Step) {
-		toTheEnd := ahead + max(left, seconds(n.LongestOf(n.All))) + 2*host.Step
+	// Under steady growth one victim overlaps the next, and the requests would never fit. So the last victims make room for the
+	// growth until all of them are gone.
+	if staying > m.Idle-m.Grown(t.TimeToFree(dying)+2*host.Step) {
+		toTheEnd := ahead + max(left, t.LongestOf(n.All).On(1)) + 2*host.Step
 		for _, k := range Choose(nil, n.containers, []Demand{n.ForGrowth(toTheEnd)}) {
 			dying = dying.With(PagesOf(k.Container))
 		}
-		if left < max(Restore/2, n.Slowest(dying)) {
+		if left < max(Restore/2, t.TimeToFree(dying)) {
 			ahead = toTheEnd
 		}
 	}
 	all := n.ForGrowth(ahead)
 	quick := all
 	quick.Only = func(k *host.Container) bool {
-		return k.Priority == lowest && seconds(PagesOf(k).Cost()) <= left-2*host.Step && n.Exposed(k)
+		return k.Priority == lowest && PagesOf(k).Cost().On(1) <= left-2*host.Step && n.Exposed(k)
 	}
 	return []Demand{quick, all}
 }
 
-// ForGrowth makes room for what the services will take in so long, at the pace that they have kept up.
-func (n *Node) ForGrowth(ahead time.Duration) Demand {
-	keep := n.Idle - n.expected(ahead) - Total(n.containers, requested.If(n.stuck)).Memory
-	return Demand{Size: requested, Only: n.Exposed, Keep: bytes(keep), Why: n.whyNeeded}
+// ForGrowth makes room for what the services will take in so long, at the pace of the last step.
+func (n *Node) ForGrowth(ahead time.Duration) Demand { return n.ForMore(n.Memory.Expected(ahead)) }
+
+// ForMore makes room for the services to take so much more.
+func (n *Node) ForMore(more grant.Bytes) Demand {
+	keep := n.Memory.Idle - more - Total(n.containers, requested.If(n.stuck)).Memory
+	return Demand{Size: requested, Only: n.Exposed, Keep: bytes(keep), Why: func() container.End {
+		end := n.whyNeeded()
+		if more > 0 {
+			end.Detail += fmt.Sprintf("; the services were expected to take %v more", more)
+		}
+		return end
+	}}
 }
 
 // ForAnySurge leaves only what fits the unrequested memory, so that no surge can need another kill.
 func (n *Node) ForAnySurge() Demand {
-	return Demand{Size: requested, Only: n.Exposed, Keep: bytes(n.Unrequested), Why: func() container.End {
-		return because("services had been kept waiting, and may claim all but %v; a race for the rest could not be borne", n.Unrequested)
+	unrequested := n.Tolerance.Unrequested
+	return Demand{Size: requested, Only: n.Exposed, Keep: bytes(unrequested), Why: func() container.End {
+		return because("services had been kept waiting, and may claim all but %v; a race for the rest could not be borne", unrequested)
 	}}
 }
 
-// ForCheaperSurge is ForAnySurge for only so much that a share is left of what a surge's victims would cost.
+// ForCheaperSurge kills a part of what ForAnySurge would, so that a surge's victims would cost only a share of what they do now.
 func (n *Node) ForCheaperSurge(share float64) Demand {
 	size := Teardown.If(func(k *host.Container) bool { return k.Phase < host.Dying && n.Exposed(k) })
 	return Demand{Size: size, Keep: Total(n.containers, size).Scale(share), Why: n.ForAnySurge().Why}
 }
 
-// LostWithout returns the core-seconds that the services would lose in the worst surge, once the dying and the chosen are gone.
-func (n *Node) LostWithout(chosen []Victim) float64 {
+// LostWithout returns what the services would lose in the worst surge, once the dying and the chosen containers are gone.
+func (n *Node) LostWithout(chosen []Victim) unit.CoreSeconds {
 	var staying []Pages
 	for i, p := range n.pages {
 		if !p.Dying && !among(chosen, &n.containers[i]) {
 			staying = append(staying, p)
 		}
 	}
-	return n.race.plan(staying, n.sudden(n.Idle, staying), 0).Lost
+	return n.model.solve(staying, n.Tolerance.worstSurge(n.Memory.Idle, staying), 0).Lost
 }
 
-// ForSurge returns the demand that the worst surge cost the services no more than a budget, if they left so much idle as it began.
-// It reports false if that holds already.
-func (n *Node) ForSurge(budget float64, idle grant.Bytes) (Demand, bool) {
+// ForSurge returns the demand that the worst surge cost the services no more than a budget. It reports false if that holds already.
+func (n *Node) ForSurge(budget unit.CoreSeconds) (Demand, bool) {
+	if n.Memory.dying == 0 && n.AtRisk() <= budget { // The model would spare the same containers, and get there too.
+		return Demand{}, false
+	}
 	live := n.pages
-	if n.dying > 0 { // No kill would make those go sooner.
+	if n.Memory.dying > 0 { // No kill would make dying containers go sooner, so they are left out.
 		live = slices.Clone(live)
 		for i := range live {
 			if live[i].Dying {
@@ -138,107 +155,67 @@ func (n *Node) ForSurge(budget float64, idle grant.Bytes) (Demand, bool) {
 			}
 		}
 	}
-	outcome := n.race.plan(live, n.sudden(idle, live), budget)
+	outcome := n.model.solve(live, n.Tolerance.worstSurge(n.Memory.Idle, live), budget)
 	if outcome.Lost <= budget {
 		return Demand{}, false
 	}
 	blame := n.blame(outcome)
-	return Demand{Size: blame, Keep: Total(n.containers, blame).Sub(coreSeconds(outcome.Lost - budget)), Within: Soon, Why: n.whyTooSlow}, true
+	return Demand{Size: blame, Keep: Total(n.containers, blame).Sub(asResource(outcome.Lost - budget)), Within: Soon, Why: n.whyTooSlow}, true
 }
 
-// blame sizes each container by about what the services would lose less without it, in the race that was last planned.
+// blame sizes each container by about how much less the services would lose without it, in the model's last run. That is its
+// own teardown, and a share of the stall that goes by what it still holds midway through.
 func (n *Node) blame(outcome Outcome) Size {
 	midway := (outcome.stallFrom+outcome.stallUntil)/2 - KillLatency.Seconds()
-	short := -n.Unrequested
-	for i := range n.race.runners {
-		short += n.race.runners[i].Memory - n.race.runners[i].freedIn(midway)
+	short := -n.Tolerance.Unrequested
+	for i := range n.model.candidates {
+		short += n.model.candidates[i].Memory - n.model.candidates[i].freedIn(midway)
 	}
+	stall := unit.CoreSeconds((outcome.stallUntil - outcome.stallFrom) * float64(n.Tolerance.Cores))
 	blames := map[container.ID]grant.Resources{}
-	for i := range n.race.runners {
-		k := &n.race.runners[i]
-		cost := (outcome.stallUntil - outcome.stallFrom) * n.Cores * min(1, float64(k.Memory-k.freedIn(midway))/float64(max(1, short)))
+	for i := range n.model.candidates {
+		k := &n.model.candidates[i]
+		cost := stall.Times(min(1, float64(k.Memory-k.freedIn(midway))/float64(max(1, short))))
 		if !k.spared {
 			cost += k.cost
 		}
 		if cost > 0 {
-			blames[n.containers[k.place].ID] = coreSeconds(cost)
+			blames[n.containers[k.place].ID] = asResource(cost)
 		}
 	}
 	return func(k *host.Container) grant.Resources { return blames[k.ID] }
 }
 
 func (n *Node) whyTooSlow() container.End {
-	return because("%s; they may claim all but %v, and batch held more than could be freed in time if they did", n.DescribeUse(), n.Unrequested)
+	return because("%s; they may claim all but %v, and batch held more than could be freed in time if they did", n.Memory.DescribeUse(), n.Tolerance.Unrequested)
 }
 
-// Excesses appends the demands that bring batch back within the Tolerance, for services that leave so much idle.
-func (n *Node) Excesses(demands []Demand, idle grant.Bytes) []Demand {
-	if !n.BearsEach(n.All) {
-		tooSlow := requested.If(func(k *host.Container) bool { return !n.BearsEach(Batch{}.With(PagesOf(k))) })
+// Excesses appends the demands that bring batch back within the Tolerance.
+func (n *Node) Excesses(demands []Demand) []Demand {
+	t := &n.Tolerance
+	if !t.BearsEach(n.All) {
+		tooSlow := requested.If(func(k *host.Container) bool { return !t.BearsEach(Batch{}.With(PagesOf(k))) })
 		demands = append(demands, Demand{Size: tooSlow, Within: Soon, Why: n.whyTooSlow, alone: true})
 	}
-	if d, exceeded := n.ForSurge(n.Budget, idle); exceeded {
+	if d, exceeded := n.ForSurge(t.Budget); exceeded {
 		demands = append(demands, d)
 	}
-	if n.Cost > n.MostForAll {
-		demands = append(demands, n.ForEmptying(n.MostForAll))
+	if n.Cost > t.MostForAll {
+		demands = append(demands, n.ForEmptying(t.MostForAll))
 	}
 	return demands
 }
 
-// ForEmptying brings the cost of freeing all of batch down to so many core-seconds.
-func (n *Node) ForEmptying(most float64) Demand {
-	return Demand{Size: Teardown, Keep: coreSeconds(most * n.All.alone / n.Cost), Within: Soon, Why: func() container.End {
+// ForEmptying brings down the cost of freeing all of batch.
+func (n *Node) ForEmptying(most unit.CoreSeconds) Demand {
+	return Demand{Size: Teardown, Keep: asResource(most * n.All.alone / n.Cost), Within: Soon, Why: func() container.End {
 		return because("freeing all of batch would take %.1f core-seconds, and the services could spare %.1f", n.Cost, most)
 	}}
 }
 
-// ForHeldStart leaves nothing, so that the unrequested memory can hold what slow victims have yet to free.
-func (n *Node) ForHeldStart() Demand {
-	return Demand{Size: requested, Why: func() container.End {
-		return because("a service was waiting to start, and could be let go sooner with no batch left; services may claim all but %v", n.Unrequested)
-	}}
-}
-
-// ForLastBatch leaves nothing, where all must go before the services could rest from other kills.
+// ForLastBatch leaves nothing. It is for when all must go before the services could rest from other kills.
 func (n *Node) ForLastBatch() Demand {
 	return Demand{Size: requested, Why: func() container.End {
-		return because("%s; the grant was about to lapse, and two batches of kills would have slowed them for too long", n.DescribeUse())
+		return because("%s; the grant was about to lapse, and two batches of kills would have slowed them for too long", n.Memory.DescribeUse())
 	}}
-}
-
-// MayEmptyForHold reports whether the running services could bear the death of all of batch, while the held ones leave their cores idle.
-func (n *Node) MayEmptyForHold() bool {
-	return n.Cost <= n.Budget+placementShare*n.heldCores*CatchUp.Seconds()
-}
-
-// CatchUpInHold returns how long the running services may take to work off the death of some victims, while the held ones leave their
-// cores idle.
-func (n *Node) CatchUpInHold(victims Batch) time.Duration {
-	return seconds(n.CostOf(victims) / (n.LeastIdle + n.heldCores))
-}
-
-// LostAfterHold returns the core-seconds that the services would lose in the worst surge, if the chosen containers were killed now,
-// no others after them, and the held services were let go after a wait. The running ones have all of their memory at once.
-// It also returns when they would begin to lose most of that.
-func (n *Node) LostAfterHold(wait time.Duration, chosen []Victim) (lost float64, from time.Duration) {
-	n.race.enter(n.pages)
-	var staying grant.Bytes
-	for i := range n.race.runners {
-		k := &n.race.runners[i]
-		k.spared = !k.Dying && !among(chosen, &n.containers[k.place])
-		if k.spared {
-			staying += k.Request
-		}
-	}
-	if staying > n.Unrequested {
-		return math.Inf(1), 0
-	}
-	var head time.Duration
-	if len(chosen) == 0 { // The victims are already freeing their memory.
-		head = KillLatency
-	}
-	growth, start := AnySurge.Growth*max(1, n.heldCores), (wait + head).Seconds()
-	outcome := n.race.play(course{Tolerance: &n.Tolerance, idle: n.Unrequested + n.promised + grant.Bytes(growth*start), growth: growth, from: start})
-	return outcome.Lost, max(wait, seconds(outcome.stallFrom)-head)
 }

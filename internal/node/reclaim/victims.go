@@ -3,20 +3,19 @@ package reclaim
 import (
 	"math"
 	"slices"
-	"time"
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
 )
-
-// restartCost is the work that any kill wastes, however young its victim.
-const restartCost = 200 * time.Millisecond
 
 // Size says how much killing a container gives back. It is zero for one that must not be chosen.
 type Size func(c *host.Container) grant.Resources
 
 // Request sizes a container by its request.
 var Request Size = func(k *host.Container) grant.Resources { return k.Request }
+
+// Held sizes a container by the memory that it holds.
+var Held Size = func(k *host.Container) grant.Resources { return bytes(k.Memory) }
 
 // If returns the size of the containers that pass a test, and zero for the rest.
 func (size Size) If(test func(*host.Container) bool) Size {
@@ -59,7 +58,7 @@ func Victims(containers []host.Container, need grant.Resources, size Size) []int
 		picked = append(picked, i)
 		left = left.Sub(size(&containers[i]))
 	}
-	// A late, large pick may have made early ones needless. Spare the dearest first, but none for a higher priority.
+	// A late, large pick may have made early ones needless. The dearest are spared first, but none while a higher priority is killed.
 	for k := len(picked) - 2; k >= 0 && containers[picked[k]].Priority == containers[picked[k+1]].Priority; k-- {
 		if without := left.Add(size(&containers[picked[k]])); without.Fits(grant.Resources{}) {
 			left, picked = without, slices.Delete(picked, k, k+1)
@@ -68,7 +67,8 @@ func Victims(containers []host.Container, need grant.Resources, size Size) []int
 	return picked
 }
 
-// cheapest finds the container that loses the least work for each part of need that it covers, or -1.
+// cheapest finds the container that loses the least work for each part of need that it covers, or -1. Work is its CPU time, or
+// the time that it has run if that is more, since a task that waits for others would have to wait again.
 func cheapest(containers []host.Container, picked []int, need grant.Resources, size Size) int {
 	best, bestPrice := -1, math.Inf(1)
 	for i := range containers {
@@ -78,7 +78,7 @@ func cheapest(containers []host.Container, picked []int, need grant.Resources, s
 		if covers == 0 || slices.Contains(picked, i) {
 			continue
 		}
-		price := float64(c.CPU+restartCost) / covers
+		price := float64(max(c.CPU, c.Ran)+restartCost) / covers
 		if best < 0 || c.Priority < containers[best].Priority || c.Priority == containers[best].Priority && price <= bestPrice {
 			best, bestPrice = i, price
 		}

@@ -23,3 +23,10 @@ func TestNoContainerIsSparedAtTheCostOfAHigherPriority(t *testing.T) {
 		t.Errorf("within one priority, picked %v", got)
 	}
 }
+
+func TestAnOldTaskThatMostlyWaitsOutlivesAYoungOne(t *testing.T) {
+	containers := []host.Container{{Request: size(1, 1), Ran: time.Minute}, {Request: size(1, 1), CPU: time.Second, Ran: 3 * time.Second}}
+	if got := Victims(containers, size(0, 1), Request); !slices.Equal(got, []int{1}) {
+		t.Errorf("picked %v", got)
+	}
+}

@@ -7,7 +7,7 @@
 // put back. Instead the disk itself is watched. A heartbeat adds a byte to a file on it, compares that file's length with a twin
 // in memory, and reads the free space. While there are containers, the agent and a process of its own, the disk watchdog, each make
 // one at every step, and the agent does so at each start and exit. A fault that either finds is noted in the run folder, and no
-// container that began before it succeeds.
+// container that began before it succeeds. No other program can take the room between two heartbeats, since batch has a file system to itself.
 package scratch
 
 import (
@@ -67,7 +67,9 @@ type Config struct {
 	// The disk watchdog needs none of the rest.
 
 	Launcher string      // A program that calls [RunDiskWatchdog] when its first argument is [DiskWatchdogArg].
-	Reserve  grant.Bytes // The free space below which the node gives up batch.
+	Reserve  grant.Bytes // The free space below which the node gives up batch. A volume has such a reserve too.
+	Volume   Sizing
+	Floor    func() grant.Bytes // What the service scheduler needs free, beneath the reserve. Only a volume needs it.
 }
 
 // Disk is one process's watch on the file system that holds scratch space. Any goroutine may use it, and may block.
@@ -76,6 +78,8 @@ type Disk struct {
 	dir    string
 	faults faultLog
 	writes writeWatch
+
+	lodging lodging
 
 	beating sync.Mutex // Keeps this process from noting one fault twice, the second time against a container that began after it.
 
@@ -104,6 +108,9 @@ func Open(cfg Config) (*Disk, error) {
 	if err := d.joinWatch(); err != nil {
 		return nil, err
 	}
+	if err := d.openLodging(); err != nil {
+		return nil, err
+	}
 	if exists(d.inRunDir(heartbeatFile)) { // What has happened to the disk must not count against the next container.
 		_ = d.Vouch()
 	}
@@ -115,10 +122,22 @@ func (d *Disk) Close() {
 	StopDiskWatchdog(d.cfg.RunDir)
 	_ = d.watched.Close() // Nothing was written.
 	d.writes.close()
+	d.lodging.changing.Lock()
+	defer d.lodging.changing.Unlock()
+	_ = d.lodging.lodge(nil) // Or it goes with this process.
+	RemoveIdleLoops()
 }
 
-// Path returns a container's scratch space.
-func (d *Disk) Path(id container.ID) string { return filepath.Join(d.dir, string(id)) }
+// Path returns a container's scratch space, as this process reaches it.
+func (d *Disk) Path(id container.ID) string {
+	if d.OnVolume(id) {
+		return filepath.Join(d.lodging.root(), string(id))
+	}
+	return d.Folder(id)
+}
+
+// Folder returns where a container's own processes find its scratch space. To others it may be empty, but it outlives a boot.
+func (d *Disk) Folder(id container.ID) string { return filepath.Join(d.dir, string(id)) }
 
 func (d *Disk) inRunDir(name string) string { return filepath.Join(d.cfg.RunDir, name) }
 
@@ -131,7 +150,7 @@ type Space struct {
 // Make creates a container's scratch space, unless the disk is short of room.
 func (d *Disk) Make(id container.ID) (Space, error) {
 	dir := d.Path(id)
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := d.makeSpace(id); err != nil {
 		return Space{}, err
 	}
 	_ = d.assignProject(dir) // Without one, its files are counted one by one.
@@ -147,6 +166,11 @@ func (d *Disk) Make(id container.ID) (Space, error) {
 		return Space{}, err
 	}
 	return Space{inode, fault}, d.checkRoom()
+}
+
+// MakeUpper makes a container's UpperDir. It does so in its folder too, so that [HasImage] still knows after a boot.
+func (d *Disk) MakeUpper(id container.ID) error {
+	return errors.Join(os.MkdirAll(filepath.Join(d.Folder(id), UpperDir), 0o755), os.MkdirAll(filepath.Join(d.Path(id), UpperDir), 0o755))
 }
 
 // Check fails if a container's scratch space may not be as the container wrote it.
@@ -186,10 +210,26 @@ func (d *Disk) Step(busy bool) {
 	}
 	d.late.Store(0)
 	if busy { // If a failure lasts, the next start fails too, or the heartbeat at each exit.
-		_, _ = d.step.Try(0, func() error { return errors.Join(d.Vouch(), d.StartDiskWatchdog()) })
-	} else if d.writes.begun.Load() && !d.cfg.HasContainers() { // An idle node's disk can be unmounted.
-		_, _ = d.step.Try(0, func() error { d.writes.close(); return nil })
+		_, _ = d.step.Try(0, func() error {
+			d.lodging.renewLimit()
+			unnoted := d.Vouch()
+			if !d.lodging.changing.TryLock() { // A disk watchdog that began now might have to be replaced at once.
+				return unnoted
+			}
+			defer d.lodging.changing.Unlock()
+			return errors.Join(unnoted, d.StartDiskWatchdog())
+		})
+	} else if d.writes.begun.Load() || d.lodging.present.Load() {
+		_, _ = d.step.Try(0, d.rest)
 	}
+}
+
+// rest lets go of an idle node's disk, so that it can be unmounted.
+func (d *Disk) rest() error {
+	if !d.cfg.HasContainers() {
+		d.writes.close()
+	}
+	return d.giveBack()
 }
 
 // Stalled says so if a heartbeat has been under way for that long, and is otherwise empty. It never waits.

@@ -34,6 +34,8 @@ type Reading struct {
 	Free  Room
 	Least Room // With less free, the disk is short.
 	Slack Room // How far below that it may fall while some containers are evicted, before all must be.
+	// OfVolume says that it is of the volume, which nothing but batch can have filled.
+	OfVolume bool
 	// Reread returns what is free when it is called.
 	Reread func() (Room, error)
 }
@@ -237,7 +239,7 @@ func (g *Guard) firstVictims(now Reading, all []holding) []holding {
 		grown = grown.plus(h.grown)
 	}
 	// If another program took most of the room, a victim has no reason to wait before its next try.
-	batchFilled := 2*grown.of(ofFiles) >= g.settledCount().free.minus(now.Free).of(ofFiles)
+	batchFilled := now.OfVolume || 2*grown.of(ofFiles) >= g.settledCount().free.minus(now.Free).of(ofFiles)
 	if len(victims) > 0 && batchFilled && victims[0].grown.of(ofFiles) > 0 { // Only one waits, so that tasks which fit one at a time fall out of step.
 		victims[0].cause = container.CauseFilledDisk
 	}

@@ -147,8 +147,32 @@ func Written(size, blocks int64) grant.Bytes {
 func measureTree(dir string, unnamed, bound grant.Bytes, rest func()) (held Room, err error) {
 	held.Bytes = unnamed
 	written := unnamed
+	err = eachFile(dir, rest, func(size, blocks int64) error {
+		held = held.plus(Room{grant.Bytes(blocks * blockSize), 1})
+		switch written += Written(size, blocks); {
+		case written > bound:
+			return fmt.Errorf("it wrote more than the %v of scratch space that the node allows", bound)
+		case held.Files > maxFiles:
+			return fmt.Errorf("it made more than %d files", maxFiles)
+		}
+		return nil
+	})
+	return held, err
+}
+
+// Usage returns what is [Written] beneath dir. It can be slow, and yields as a chore.
+func Usage(dir string) (written grant.Bytes, err error) {
+	err = eachFile(dir, chore.Yield, func(size, blocks int64) error {
+		written += Written(size, blocks)
+		return nil
+	})
+	return written, err
+}
+
+// eachFile calls count for each name beneath dir, with zeros for a file that it has seen by another.
+func eachFile(dir string, rest func(), count func(size, blocks int64) error) error {
 	seen := map[proc.Inode]bool{} // A file may have several names, or be moved ahead of the count.
-	err = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+	return filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		rest()
 		var info fs.FileInfo
 		if err == nil {
@@ -163,18 +187,11 @@ func measureTree(dir string, unnamed, bound grant.Bytes, rest func()) (held Room
 		switch again := seen[proc.InodeIn(stat)]; {
 		case again && info.IsDir():
 			return fs.SkipDir
-		case !again:
-			seen[proc.InodeIn(stat)], held.Bytes = true, held.Bytes+grant.Bytes(stat.Blocks*blockSize)
-			written += Written(stat.Size, stat.Blocks)
+		case again:
+			return count(0, 0)
+		case stat.Blocks > 0 || info.IsDir(): // Empty files are free, so any number may come.
+			seen[proc.InodeIn(stat)] = true
 		}
-		held.Files++
-		switch {
-		case written > bound:
-			return fmt.Errorf("it wrote more than the %v of scratch space that the node allows", bound)
-		case held.Files > maxFiles:
-			return fmt.Errorf("it made more than %d files", maxFiles)
-		}
-		return nil
+		return count(stat.Size, stat.Blocks)
 	})
-	return held, err
 }

@@ -41,12 +41,13 @@ func (d *Disk) heartbeat(clock func() mono.Time) error {
 	if fault == nil && heartbeats <= want {
 		fault = ErrRolledBack
 	}
+	fault = cmp.Or(fault, d.lodging.with((*volume).check))
 	now := int64(time.Duration(clock()) / time.Second)
 	last := length(d.inRunDir(lastHeartbeatFile))
 	if fault == nil && last > 0 && time.Duration(now-last)*time.Second > HungAfter {
 		fault = ErrMissedHeartbeats
 	}
-	if room := cmp.Or(d.noteTurnover(), d.checkRoom()); fault == nil || room != nil && !errors.Is(room, errLow) {
+	if room := d.checkRoom(); fault == nil || room != nil && !errors.Is(room, errLow) {
 		fault = room
 	}
 	if fault != nil {
@@ -105,9 +106,18 @@ func addHeartbeat(path string) (int64, error) {
 	return heartbeats, err
 }
 
-// checkRoom leaves out what is kept for root, in which the agent's own writes go on succeeding.
+// checkRoom returns the worse of what the disk and the volume have.
 func (d *Disk) checkRoom() error {
-	switch s, err := statfs(d.dir); {
+	disk, volume := d.checkRoomOf(d.dir), d.lodging.with(func(*volume) error { return d.checkRoomOf(d.Volume()) })
+	if errors.Is(disk, errLow) {
+		return cmp.Or(volume, disk)
+	}
+	return cmp.Or(disk, volume)
+}
+
+// checkRoomOf leaves out what is kept for root, in which the agent's own writes go on succeeding.
+func (d *Disk) checkRoomOf(dir string) error {
+	switch s, err := statfs(dir); {
 	case err != nil:
 		return err
 	case s.Files > 0 && s.Ffree < leastFiles:

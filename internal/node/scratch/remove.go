@@ -3,11 +3,15 @@
 package scratch
 
 import (
+	"errors"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/chore"
+	"sublet.example/sublet/internal/node/rundir"
 )
 
 const (
@@ -23,6 +27,24 @@ func Remove(dir string, giveUp func() bool) error {
 		return nil
 	}
 	return os.RemoveAll(dir) // It meets any error again, and names it.
+}
+
+// Remove does so to a container's scratch space and its folder. The folder goes even if the volume has failed, which it would keep.
+func (d *Disk) Remove(id container.ID, giveUp func() bool) error {
+	var onVolume error
+	if d.OnVolume(id) && exists(d.Path(id)) {
+		if onVolume = Remove(d.Path(id), giveUp); giveUp() {
+			return onVolume
+		}
+	}
+	return errors.Join(onVolume, Remove(d.Folder(id), giveUp))
+}
+
+// List returns the containers that have a folder or a scratch space. The folder may have been lost with its disk.
+func (d *Disk) List() []container.ID {
+	ids, _ := rundir.ListIDs(d.dir)         // Open has just made it.
+	spaces, _ := rundir.ListIDs(d.Volume()) // There may be no volume.
+	return slices.Compact(slices.Sorted(slices.Values(append(ids, spaces...))))
 }
 
 // empty removes what it can of a folder's contents, and reports false if it gave up.

@@ -4,11 +4,14 @@ package scratch
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/google/renameio/v2"
 
 	"sublet.example/sublet/internal/node/fifo"
 	"sublet.example/sublet/internal/node/host"
@@ -28,6 +31,8 @@ const (
 	watchedFIFO      = "watched" // A FIFO in the run folder, which is open for as long as heartbeats go on.
 	// overlayFD is the disk watchdog's file of its agent's writeWatch.
 	overlayFD = 4
+	// volumeFD is its file of the volume's namespace, if there is a volume.
+	volumeFD = 5
 	// diskWatchdogStays is how long it outlasts the last container, and diskWatchdogLeaves how long it is given to exit.
 	diskWatchdogStays, diskWatchdogLeaves = 3 * time.Second, 5 * time.Second
 )
@@ -60,6 +65,10 @@ func (d *Disk) joinWatch() error {
 func (d *Disk) StartDiskWatchdog() error {
 	d.starting.Lock()
 	defer d.starting.Unlock()
+	return d.startWatchdogLocked()
+}
+
+func (d *Disk) startWatchdogLocked() error {
 	path := d.inRunDir(diskWatchdogFIFO)
 	if fifo.Held(path) {
 		return nil
@@ -78,10 +87,15 @@ func (d *Disk) StartDiskWatchdog() error {
 	}
 	if err := d.writes.share(func(overlay *os.File) error {
 		cmd.ExtraFiles = []*os.File{d.watched, overlay}
+		_ = d.lodging.with(func(v *volume) error {
+			cmd.ExtraFiles = append(cmd.ExtraFiles, v.mounts)
+			return nil
+		})
 		return proc.Start(cmd)
 	}); err != nil {
 		return err
 	}
+	unlinked := renameio.Symlink(fmt.Sprintf("/proc/%d/fd/%d", cmd.Process.Pid, volumeFD), d.inRunDir(volumeLink))
 	diskWatchdog, err := proc.Open(cmd.Process.Pid)
 	if err == nil {
 		go func() {
@@ -89,7 +103,7 @@ func (d *Disk) StartDiskWatchdog() error {
 			diskWatchdog.Close()
 		}()
 	}
-	return errors.Join(err, cmd.Process.Release())
+	return errors.Join(unlinked, err, cmd.Process.Release())
 }
 
 // StopDiskWatchdog waits for its exit, so that it makes no file in a folder that is being removed.
@@ -113,7 +127,8 @@ func RunDiskWatchdog(cfg Config) {
 	go func() { // Apart, since it may hang with the disk.
 		d := newDisk(cfg)
 		d.writes.inherit(overlayFD, d.dir)
-		for neededAt := time.Now(); ; time.Sleep(host.Step) {
+		unseen := d.findVolume(fmt.Sprint("/proc/self/fd/", volumeFD))
+		for neededAt := time.Now(); unseen == nil; time.Sleep(host.Step) {
 			if cfg.HasContainers() {
 				if d.Vouch() != nil {
 					break // A fault that it can't note must leave a gap.

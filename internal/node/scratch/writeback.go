@@ -3,6 +3,7 @@
 package scratch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -161,7 +162,10 @@ func (w *writeWatch) since(dir string, note func(error) error) func() error {
 }
 
 // WhileWritesHold returns a check that fails if the disk has failed a write since this call.
-func (d *Disk) WhileWritesHold() func() error { return d.writes.since(d.dir, d.faults.note) }
+func (d *Disk) WhileWritesHold() func() error {
+	held := d.writes.since(d.dir, d.faults.note)
+	return func() error { return cmp.Or(held(), d.lodging.with((*volume).check)) }
+}
 
 // WatchWrites does the same for the file system of any folder in which it may make one. Call the check exactly once. A sync of each
 // file can't stand in for it, since the kernel forgets a file's error along with its inode when memory is short.

@@ -59,15 +59,25 @@ func TestDestinationsComeAndGoInOneTable(t *testing.T) {
 		t.Skip("it needs sch_tbf and cls_u32: ", first)
 	}
 	must(first)
+	listener, err := net.Listen("tcp", ":0")
+	must(err)
+	defer listener.Close()
 	for _, address := range []string{"127.0.0.2", "::1", "127.0.0.3", "::1"} {
 		to := netip.MustParseAddr(address)
 		must(c.add(to, rate))
 		filters, err := netlink.FilterList(link, c.root.Handle)
-		if must(err); len(filters) != 2 || filters[0].Attrs().Handle>>20 != filters[1].Attrs().Handle>>20 {
+		if must(err); len(filters) != passing+2 || filters[0].Attrs().Handle>>20 != filters[passing+1].Attrs().Handle>>20 {
 			t.Fatalf("with %v, the filters are %v", to, filters)
 		}
-		_, err = net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(netip.AddrPortFrom(to, 9)))
-		if errors.Is(err, unix.ECONNREFUSED) != (sent(to) > 0) || sent(stays) != 0 { // The kernel may have no IPv6.
+		conn, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(netip.AddrPortFrom(to, listener.Addr().(*net.TCPAddr).AddrPort().Port())))
+		if err == nil {
+			if sent(to) != 0 {
+				t.Errorf("a packet with no bytes waited in the class of %v", to)
+			}
+			_, err = conn.Write([]byte("bytes"))
+			must(errors.Join(err, conn.SetLinger(0), conn.Close()))
+		}
+		if (err == nil) != (sent(to) > 0) || sent(stays) != 0 { // The kernel may have no IPv6.
 			t.Errorf("a call to %v got %v. Its class sent %d packets, and the other %d", to, err, sent(to), sent(stays))
 		}
 		must(c.remove(to))

@@ -17,12 +17,14 @@ const mostPaths, mostFlows, mostInFlight = 1024, 64, 256
 // uplink is shared by all pods, since they share the way out of the node.
 var uplink egress.Uplink
 
-// segment is a TCP packet that passed the link.
+// segment is a packet that passed the link.
 type segment struct {
 	at         time.Time
 	far        netip.Addr
 	ports      [2]uint16 // The pod's, and the other.
 	start, end uint32    // The sequence numbers of what went out. Of what came in, end is the acknowledgement.
+	laden      bool      // It came in with bytes, so it may have waited in its sender's own shaper.
+	datagram   bool      // It is UDP, and end is its size.
 }
 
 // flow is what is known of one connection. A busy link shows only a sample of its segments.
@@ -121,7 +123,7 @@ func (all paths) acknowledged(ack segment) {
 		p.free = p.free || !went.Before(p.began) && ack.at.Sub(went) <= p.patience
 	}
 	// It need not be the next that is due. To wait until it is would slow the rate's fall as the queue grows.
-	if i := slices.IndexFunc(f.inFlight, func(s segment) bool { return !s.at.Before(p.began) }); i >= 0 && p.patience > 0 {
+	if i := slices.IndexFunc(f.inFlight, func(s segment) bool { return !s.at.Before(p.began) }); i >= 0 && p.patience > 0 && !ack.laden {
 		p.congested = p.congested || ack.at.Sub(f.inFlight[i].at) > p.patience
 	}
 }

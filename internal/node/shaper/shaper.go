@@ -1,6 +1,6 @@
 //go:build linux
 
-// Package shaper makes the uploads of a pod yield to the services, as the gateway does those of Sublet's own containers.
+// Package shaper makes the uploads of a container or a pod yield to the services.
 //
 // A pod's sockets are its own, so its link gets a class of HTB for each destination. A tap on that link shows how long segments
 // take once they have left, and an [egress.Governor] sets each class's rate by that. Only the pod's network namespace is changed.
@@ -23,38 +23,61 @@ import (
 // lookEvery is how often the tap is read while the pod uploads.
 const lookEvery = time.Millisecond
 
-// Run shapes the link of a namespace's default route until ctx ends. The namespace must not be the node's. The last rates then stay in force.
+// Sockets is how many a [Shaper] has in its namespace.
+const Sockets = 3
+
+// Shaper shapes the link of a namespace's default route.
+type Shaper struct {
+	handle  *netlink.Handle
+	classes *classes
+	tap     *tap
+}
+
+// Run is [Open] and [Shaper.Run].
 func Run(ctx context.Context, namespace *os.File) error {
-	var c *classes
-	var t *tap
-	handle := new(netlink.Handle)
+	s, err := Open(namespace)
+	if err != nil {
+		return err
+	}
+	return s.Run(ctx)
+}
+
+// Open takes a namespace that is not the node's. Run must follow.
+func Open(namespace *os.File) (*Shaper, error) {
+	s := &Shaper{handle: new(netlink.Handle)}
 	err := proc.InNamespace(namespace, func() error {
 		opened, err := netlink.NewHandle(unix.NETLINK_ROUTE)
 		if err != nil {
 			return err
 		}
-		handle = opened
-		link, err := defaultLink(handle)
+		s.handle = opened
+		link, err := defaultLink(s.handle)
 		if err != nil {
 			return err
 		}
-		c, err = newClasses(handle, link)
+		s.classes, err = newClasses(s.handle, link)
 		if err != nil {
 			return fmt.Errorf("adding the queueing discipline htb: %w", err)
 		}
-		t, err = openTap(link.Index)
+		s.tap, err = openTap(link.Index)
 		return err
 	})
-	defer handle.Close()
 	if err != nil {
-		return err
+		s.handle.Close()
+		return nil, err
 	}
-	defer t.close()
-	err = steer(ctx, t, c)
+	return s, nil
+}
+
+// Run shapes until ctx ends. The last rates then stay in force.
+func (s *Shaper) Run(ctx context.Context) error {
+	defer s.handle.Close()
+	defer s.tap.close()
+	err := steer(ctx, s.tap, s.classes)
 	if ctx.Err() != nil || errors.Is(err, unix.ENODEV) || errors.Is(err, unix.ENETDOWN) { // The pod is being taken down.
 		return nil
 	}
-	return errors.Join(err, c.removeAll())
+	return errors.Join(err, s.classes.removeAll())
 }
 
 func defaultLink(handle *netlink.Handle) (*netlink.LinkAttrs, error) {
@@ -74,14 +97,17 @@ func defaultLink(handle *netlink.Handle) (*netlink.LinkAttrs, error) {
 // steer returns only with an error.
 func steer(ctx context.Context, t *tap, c *classes) error {
 	defer context.AfterFunc(ctx, t.interrupt)()
-	for all := (paths{}); ; time.Sleep(lookEvery) {
-		sent, acks, err := t.read()
-		errs := []error{err}
+	for all, datagrams := (paths{}), (streams{}); ; time.Sleep(lookEvery) {
+		next, unreleased := datagrams.release(c)
+		sent, acks, err := t.read(next)
+		errs := []error{unreleased, err}
 		for _, to := range all.forget(time.Now()) {
 			errs = append(errs, c.remove(to))
 		}
 		for _, s := range sent {
-			if all.sent(s) {
+			if s.datagram {
+				errs = append(errs, datagrams.sent(s, c))
+			} else if all.sent(s) {
 				errs = append(errs, c.add(s.far, all[s.far].governor.Rate()))
 			}
 		}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
 const (
@@ -59,15 +58,19 @@ func openTap(link int) (*tap, error) {
 func (t *tap) interrupt() { _ = t.out.Close() }
 func (t *tap) close()     { _, _ = t.out.Close(), unix.Close(t.in) }
 
-// read waits until something has been sent.
-func (t *tap) read() (sent, acks []segment, err error) {
-	raw, _ := t.out.SyscallConn() // Only a nil file fails.
+// read waits until something has been sent, or until a time that is not zero.
+func (t *tap) read(until time.Time) (sent, acks []segment, err error) {
+	_ = t.out.SetReadDeadline(until) // It fails only once it is closed.
+	raw, _ := t.out.SyscallConn()    // Only a nil file fails.
 	closed := raw.Read(func(fd uintptr) bool {
 		// In this order, so that no acknowledgement comes before what it covers.
 		acks, _ = drain(acks, t.in, false) // The other socket has the same errors.
 		sent, err = drain(nil, int(fd), true)
 		return len(sent) > 0 || err != nil || len(acks) > mostAtOnce
 	})
+	if errors.Is(closed, os.ErrDeadlineExceeded) {
+		closed = nil
+	}
 	return sent, acks, errors.Join(closed, err)
 }
 
@@ -90,30 +93,40 @@ func drain(found []segment, fd int, outgoing bool) ([]segment, error) {
 	return found, nil
 }
 
-// parse takes the start of a packet, and reports false unless that is TCP.
+// parse takes the start of a packet, and reports false unless that is TCP, or UDP that goes out.
 func parse(packet []byte, outgoing bool) (segment, bool) {
-	if len(packet) < header.IPv6MinimumSize {
+	const v6Header, tcpHeader, flagACK = 40, 20, 0x10
+	if len(packet) < v6Header {
 		return segment{}, false
 	}
-	var ip header.Network
-	var tcpAt, size int
-	switch header.IPVersion(packet) {
-	case header.IPv4Version:
-		v4 := header.IPv4(packet)
-		ip, tcpAt, size = v4, int(v4.HeaderLength()), int(v4.TotalLength())
-	case header.IPv6Version:
-		v6 := header.IPv6(packet)
-		ip, tcpAt, size = v6, header.IPv6MinimumSize, header.IPv6MinimumSize+int(v6.PayloadLength())
-	}
-	if ip == nil || ip.TransportProtocol() != header.TCPProtocolNumber || len(packet) < tcpAt+header.TCPMinimumSize {
+	be := binary.BigEndian
+	protocol, tcpAt, size, addresses := packet[6], v6Header, v6Header+int(be.Uint16(packet[4:])), packet[8:40]
+	switch packet[0] >> 4 {
+	case 4:
+		protocol, tcpAt, size, addresses = packet[9], 4*int(packet[0]&0xf), int(be.Uint16(packet[2:])), packet[12:20]
+	case 6:
+	default:
 		return segment{}, false
 	}
-	tcp, far := header.TCP(packet[tcpAt:]), ip.SourceAddress()
-	s := segment{ports: [2]uint16{tcp.DestinationPort(), tcp.SourcePort()}, end: tcp.AckNumber()}
+	far := addresses[:len(addresses)/2]
 	if outgoing {
-		far, s.ports, s.start = ip.DestinationAddress(), [2]uint16{tcp.SourcePort(), tcp.DestinationPort()}, tcp.SequenceNumber()
-		s.end = s.start + uint32(max(1, size-tcpAt-int(tcp.DataOffset()))) // A packet of over 64 KiB gives no size.
+		far = addresses[len(addresses)/2:]
 	}
-	s.far, _ = netip.AddrFromSlice(far.AsSlice())
-	return s, tcp.Flags().Contains(header.TCPFlagAck)
+	var s segment
+	if s.far, _ = netip.AddrFromSlice(far); protocol == unix.IPPROTO_UDP {
+		s.datagram, s.end = true, uint32(size)
+		return s, outgoing
+	}
+	if protocol != unix.IPPROTO_TCP || len(packet) < tcpAt+tcpHeader {
+		return segment{}, false
+	}
+	tcp := packet[tcpAt:]
+	source, destination, bytes := be.Uint16(tcp), be.Uint16(tcp[2:]), size-tcpAt-4*int(tcp[12]>>4)
+	if outgoing {
+		s.ports, s.start = [2]uint16{source, destination}, be.Uint32(tcp[4:])
+		s.end = s.start + uint32(max(1, bytes)) // A packet of over 64 KiB gives no size.
+	} else {
+		s.ports, s.end, s.laden = [2]uint16{destination, source}, be.Uint32(tcp[8:]), bytes != 0
+	}
+	return s, tcp[13]&flagACK != 0
 }

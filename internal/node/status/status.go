@@ -42,6 +42,7 @@ type Status struct {
 	Containers   []Running
 	Ends         []Ended // The latest, newest last.
 	Repairs      uint64
+	Ushers       linux.UsherState
 }
 
 // Service is one replica, over the last second or two.
@@ -146,10 +147,16 @@ func (s *Status) explained() explain.Node {
 		Reserve: s.Usage.Reserve, Offer: s.Offer, Target: s.Target, Allocated: s.Allocated, Limit: s.Usage.Limit,
 		Batch: s.Usage.Batch, Containers: len(s.Containers), Waiting: int(s.Usage.Waiting), OfferBound: s.Usage.Bound.String(),
 	}
+	if s.Ushers.Moves != "" { // An older agent has none.
+		n.Ushers = "Ushers: " + Ushers(s.Ushers) + "."
+	}
 	for _, v := range s.Services {
 		note := fmt.Sprintf("requests %v; waits for a CPU %.0f%% of the time", v.Request, 100*v.Pressure)
 		if v.P99 > 0 {
 			note += fmt.Sprintf("; probe %v of %v", v.P99.Round(100*time.Microsecond), v.P99Target)
+		}
+		if v.Name == s.SlowAlone {
+			note += ", and no faster with batch stopped, so batch goes on"
 		}
 		n.Uses = append(n.Uses, explain.Step{Name: "service " + v.Name, Amount: v.Use, Note: note})
 	}
@@ -171,6 +178,8 @@ func (s *Status) standing() string {
 	switch {
 	case s.Trouble != "":
 		return "It is lending nothing: " + s.Trouble
+	case s.ClosedBy != "":
+		return "It is lending nothing: " + s.ClosedBy + "."
 	case s.HoldLeft == 0:
 		return "It holds no grant, so it takes no new work."
 	case !s.Linked:

@@ -1,7 +1,7 @@
 // Package cli is what sublet and the programs that it hands commands to share: how a call is parsed, run and ended.
 //
 // A command is a struct of kong flags with a Run method. Run may ask for a context.Context, which ends on SIGINT,
-// SIGTERM or SIGHUP, and for the *slog.Logger.
+// SIGTERM or SIGHUP, and for the *slog.Logger. A command with the tag "nohup" outlives SIGHUP.
 package cli
 
 import (
@@ -68,7 +68,8 @@ func Main(commands Commands, description string) {
 		if strays := strayVariables(call.Model); len(strays) > 0 {
 			commands.Globals().Logger(os.Stderr).Warn("these variables are not settings of this program", "names", strays)
 		}
-		err = run(Interruptible(), call, commands.Globals())
+		command := call.Selected()
+		err = run(interruptible(command == nil || !command.Tag.Has("nohup")), call, commands.Globals())
 	}
 	os.Exit(ExitCode(err, Report))
 }

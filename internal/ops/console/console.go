@@ -34,6 +34,8 @@ type API interface {
 	ListMissingNodes(context.Context, *pb.ListMissingNodesRequest) (*pb.ListMissingNodesResponse, error)
 	GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error)
 	ListLiveUsage(context.Context, *pb.ListLiveUsageRequest) (*pb.ListLiveUsageResponse, error)
+	ListServices(context.Context, *pb.ListServicesRequest) (*pb.ListServicesResponse, error)
+	GetService(context.Context, *pb.GetServiceRequest) (*pb.GetServiceResponse, error)
 	ListContainers(context.Context, *pb.ListContainersRequest) (*pb.ListContainersResponse, error)
 	GetContainer(context.Context, *pb.GetContainerRequest) (*pb.GetContainerResponse, error)
 }
@@ -69,6 +71,8 @@ func New(api API, classify func(error) error, history *History) *Console {
 	c.mux.Handle("GET /{$}", c.page("overview", c.overview))
 	c.mux.Handle("GET /nodes", c.page("nodes", c.nodes))
 	c.mux.Handle("GET /node", c.page("node", c.node))
+	c.mux.Handle("GET /services", c.page("services", c.services))
+	c.mux.Handle("GET /service", c.page("service", c.service))
 	c.mux.Handle("GET /containers", c.page("containers", c.containers))
 	c.mux.Handle("GET /container", c.page("container", c.container))
 	c.mux.HandleFunc("GET /find", c.find)
@@ -82,7 +86,7 @@ func New(api API, classify func(error) error, history *History) *Console {
 
 // Paths lists what a console serves. A path that ends in a slash, but for the first, stands for the files in it.
 func Paths() []string {
-	return []string{"/", "/nodes", "/node", "/containers", "/container", "/find", "/heat", "/static/"}
+	return []string{"/", "/nodes", "/node", "/services", "/service", "/containers", "/container", "/find", "/heat", "/static/"}
 }
 
 // policy lets a page use nothing inline, and nothing from elsewhere.

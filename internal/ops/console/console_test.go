@@ -29,6 +29,7 @@ func TestUsersTextStaysTextOnEveryPage(t *testing.T) {
 	for _, path := range []string{
 		"/?pool=" + text, "/nodes?prefix=" + text + "&pool=" + text, "/node?name=" + text, "/containers?node=" + text,
 		"/containers?show=" + text, "/container?id=" + text, "/find?q=" + text, "/nodes?show=missing", "/nodes?pool=x" + text,
+		"/services?name=" + text, "/service?name=" + text,
 	} {
 		p := fetch(t, web.Client(), "GET", web.URL+path)
 		if strings.Contains(p.text, "<img src=x") || strings.Contains(p.text, "<script>") || !strings.Contains(p.text, "&lt;img src=x") {

@@ -44,7 +44,7 @@ batch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 8Gi, median: 10s}]
 		if err := node.Sample(&sample); err != nil {
 			t.Fatal(err)
 		}
-		policy.Decide(&sample, node.Containers(), decision)
+		policy.Decide(&planner.Inputs{Sample: &sample, Containers: node.Containers()}, decision)
 		if node.At()%SampleEvery == 0 {
 			s := status("c", 0, 0, "p")
 			s.Totals.Nodes, s.Totals.Batch = 1, apipb.ResourcesTo(decision.Usage.Batch)

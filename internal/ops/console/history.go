@@ -89,8 +89,11 @@ func (t *track) record(now time.Time, totals *pb.Totals, ends container.Tally, u
 		sample.covers = now.Sub(t.at)
 	}
 	used = usedCPU{max(used.delivered, t.used.delivered), max(used.killed, t.used.killed)}
-	if sample.covers > 0 && sample.covers <= longestPause { // The figures are for the time that was seen.
-		sample.outcome = outcomeOf(now, sample.covers, totals, usedCPU{used.delivered - t.used.delivered, used.killed - t.used.killed})
+	if sample.covers > 0 && sample.covers <= longestPause { // A reading stands only for the time that was seen.
+		sample.outcome = outcomeOf(now, sample.covers, totals)
+	}
+	if sample.covers > 0 { // The ledger's counts lose nothing in a gap.
+		sample.outcome.Delivered, sample.outcome.Killed = float64(used.delivered-t.used.delivered)/1000, float64(used.killed-t.used.killed)/1000
 	}
 	t.at, t.used = now, used
 	for i, w := range windows {

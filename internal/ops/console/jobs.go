@@ -207,7 +207,7 @@ func (p *JobPages) job(r *http.Request) (view, error) {
 	m := reply.GetJob()
 	// A page that begins past the last task has only the spec, and asks no node.
 	more, err := client.Call(ctx, &p.schedulers, Scheduler.DescribeJob, &qpb.DescribeJobRequest{Id: id, From: id + uint64(m.GetTasks())})
-	if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented { // A scheduler of 0.3.0 gives the rest of the page.
+	if err != nil {
 		return v, err
 	}
 	page := jobPage{Job: job{m}, Views: w.views, JobsOnly: p.jobsOnly, Advice: describe.MemoryAdvice(more.GetSuggestedMemoryBytes())}
@@ -217,9 +217,7 @@ func (p *JobPages) job(r *http.Request) (view, error) {
 	if err == nil {
 		page.Waiting, err = p.whyWaiting(ctx, m)
 	}
-	if page.Job.Done() < page.Job.GetTasks() {
-		v.Every = refresh
-	}
+	v.Every = refresh // A job that has finished can be retried.
 	v.Body, v.Stale = page, reply.GetStale()
 	return v, err
 }

@@ -25,11 +25,10 @@ type outcome struct {
 }
 
 // outcomeOf takes a sample to stand for the span before it.
-func outcomeOf(now time.Time, span time.Duration, t *pb.Totals, used usedCPU) outcome {
+func outcomeOf(now time.Time, span time.Duration, t *pb.Totals) outcome {
 	s, split := span.Seconds(), explain.SplitOf(t)
 	return outcome{
 		Seconds: s, Capacity: s * split.Capacity.CPU.Cores(), Services: s * split.Services.CPU.Cores(), Batch: s * split.Batch.CPU.Cores(),
-		Delivered: float64(used.delivered) / 1000, Killed: float64(used.killed) / 1000,
 		Nodes: s * float64(t.GetNodes()), Probed: s * float64(t.GetProbedNodes()),
 		Slow: s * float64(t.GetSlowNodes()), Hurt: s * float64(t.GetHurtNodes()), MostHurt: t.GetHurtNodes(), MostHurtAt: now,
 		Unmeasured: s * float64(t.GetUnmeasuredNodes()),
@@ -62,7 +61,7 @@ func answers(h *History, pool string) []tile {
 		if seen < windows[i].length-2*windows[i].step {
 			when += " (" + explain.Span(seen) + " seen)"
 		}
-		gain.Label, gain.Link = "Work gained: "+when, link("usage", "period", "last "+period)
+		gain.Label, gain.Link = "Work gained: "+when, link("usage", "pool", pool, "period", "last "+period)
 		harm.Label, harm.Link = "Services hurt: "+when, link("nodes", "pool", pool, "sort", "pressure")
 		gains, harms = append(gains, gain), append(harms, harm)
 	}

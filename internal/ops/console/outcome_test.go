@@ -44,19 +44,20 @@ func TestTheOverviewSaysWhatWasGainedAndWhetherServicesWereHurt(t *testing.T) {
 	run(2*time.Hour, 0)
 	wantAnswers(t, &h, "last hour|24|", "|60.4|", "last hour|No|", "|Rarely|0.07%")
 
+	// What ends during a gap is gained all the same: 24 cores for 2,002 s.
 	sample, now = sample+1000, now.Add(1000*SampleEvery)
 	if !h.HasLapsed(now) {
 		t.Error("it has not noticed a gap")
 	}
 	run(SampleEvery, 1000)
-	wantAnswers(t, &h, "", " (2h31m seen)|60.4|", "|No|", "|Rarely|")
+	wantAnswers(t, &h, "", " (2h31m seen)|73.7|", "|No|", "|Rarely|")
 
 	// A broker with a clock of its own takes all of that, and gives none of it up for less.
 	var restarted, younger History
 	restarted.Fill(h.export(now).history(epoch))
 	younger.Record(epoch, fleetAt(0, 0))
 	restarted.Fill(&younger)
-	wantAnswers(t, &restarted, "", "|60.4|", "|No|", "|Rarely|")
+	wantAnswers(t, &restarted, "", "|73.7|", "|No|", "|Rarely|")
 }
 
 func TestAFleetThatCannotTellIsNotCalledUnhurt(t *testing.T) {

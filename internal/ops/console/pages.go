@@ -31,6 +31,7 @@ var helpers = template.FuncMap{
 	"poolState": explain.PoolState, "brokerState": explain.BrokerState, "explained": explain.NodeOf, "record": apipb.RecordFrom,
 	"fate": explain.Fate, "moment": explain.Moment, "findingLink": findingLink, "outcome": explain.Outcome, "totals": totalsOf,
 	"stamp": stamp, "took": took, "hours": hours, "taskLink": taskLink, "seconds": explain.Seconds, "bytes": explain.Count[int64],
+	"latency": explain.Latency, "silent": explain.Silent, "serviceLines": explain.Service, "serviceState": explain.ServiceState, "serviceTarget": explain.ServiceTarget,
 	"percent": func(share float32) string { return explain.Percent(share, 1) },
 	"span": func(d *durationpb.Duration) string {
 		if d == nil {

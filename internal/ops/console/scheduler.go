@@ -78,7 +78,7 @@ func schedulerFailure(err error) (int, failure) {
 	case connect.CodeInvalidArgument:
 		return http.StatusBadRequest, failure{Text: operator.Message(err)}
 	case connect.CodeUnimplemented:
-		return http.StatusServiceUnavailable, failure{"A scheduler of 0.3.0 can't show this.", "Upgrade every replica."}
+		return http.StatusServiceUnavailable, failure{"The scheduler is of 0.3.0 or earlier, which this release does not work with.", "Upgrade it, one release at a time."}
 	case connect.CodePermissionDenied:
 		return http.StatusForbidden, failure{Text: operator.Message(err)}
 	default:

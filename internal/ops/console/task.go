@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -44,7 +43,6 @@ type stream struct {
 	Name, Text string
 	Skipped    int64  // The bytes before Text.
 	Problem    string // Why there is no Text.
-	unsettled  bool   // A later read may give more.
 }
 
 func (p *JobPages) task(r *http.Request) (view, error) {
@@ -75,9 +73,7 @@ func (p *JobPages) task(r *http.Request) (view, error) {
 	case q.Has("attempt"):
 		page.Streams = []stream{{Name: "Output", Problem: q.Get("attempt") + " is not among the attempts that are kept."}}
 	}
-	if !queue.State(reply.GetTask().GetState()).Final() || slices.ContainsFunc(page.Streams, func(s stream) bool { return s.unsettled }) {
-		v.Every = refresh
-	}
+	v.Every = refresh // A task that has finished can be retried.
 	v.Body, v.Stale = page, reply.GetStale()
 	return v, nil
 }
@@ -109,7 +105,7 @@ func (p *JobPages) tail(ctx context.Context, name string, of container.Record, s
 		request.Offset, end = reply.GetNextOffset(), cmp.Or(end, reply.GetSize(), reply.GetWritten())
 		if reply.GetDone() || len(reply.GetData()) == 0 || end != 0 && request.GetOffset() >= end {
 			text := terminal.SafeLines(string(data))
-			return stream{Name: name, Text: text, Skipped: request.GetOffset() - int64(len(data)), unsettled: !reply.GetDone()}
+			return stream{Name: name, Text: text, Skipped: request.GetOffset() - int64(len(data))}
 		}
 		if end-tailBytes > request.GetOffset() {
 			data, request.Offset = nil, end-tailBytes
@@ -124,7 +120,7 @@ func unread(name string, err error) stream {
 	case connect.CodeNotFound:
 		return stream{Name: name, Problem: "It is not kept: " + operator.Message(err)}
 	default:
-		return stream{Name: name, Problem: "Neither its node nor a store gives it just now: " + operator.Message(err), unsettled: true}
+		return stream{Name: name, Problem: "Neither its node nor a store gives it just now: " + operator.Message(err)}
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 type usagePage struct {
 	list[usageRow]
 	By, Since string
+	Pool      string
 	Groups    []choice
 	Tiles     []tile
 	HasIdle   bool
@@ -57,12 +58,12 @@ func (p *JobPages) usage(r *http.Request) (view, error) {
 	q, v := r.URL.Query(), view{Title: "Usage", Tab: "usage", Every: refresh}
 	groupings := []string{"team", "job", "day"}
 	group, groups, badGroup := choose("usage", q, "by", groupings...)
-	offered := usagePeriods
+	offered, recent := usagePeriods, strings.HasPrefix(q.Get("period"), "last ")
 	if groupings[group] != "team" { // The rest have only whole days.
 		offered = offered[:len(offered)-2]
-		if strings.HasPrefix(q.Get("period"), "last ") {
-			q.Set("period", "today")
-		}
+	}
+	for i := 1; recent && i < len(groups); i++ {
+		groups[i].Name, groups[i].Link = groups[i].Name+", today", relink("usage", q, "by", groupings[i], "period", "today")
 	}
 	chosen, periods, badPeriod := choose("usage", q, "period", apipb.Each(offered, func(p usagePeriod) string { return p.name })...)
 	v.Form = form{Filter: q, Views: periods}
@@ -87,8 +88,17 @@ func (p *JobPages) usage(r *http.Request) (view, error) {
 	if request.GetLast() != nil && reply.GetSince() == nil {
 		return v, invalid("period: a scheduler of 0.3.0 has only whole days")
 	}
-	page := usagePage{By: by, Groups: groups, Since: stamp(reply.GetSince()), Tiles: usageTiles(reply.GetTotal())}
-	rows := usageRows(reply.GetRows(), by, func(team string) string { return relink("usage", q, "team", team, "by", "job") })
+	if asked := q.Get("pool"); asked != "" && asked != reply.GetPool() {
+		return v, invalid(fmt.Sprintf("these schedulers keep no usage of pool %s; run 'sublet console' with that pool's --scheduler", asked))
+	}
+	teamLink := func(team string) string {
+		if recent {
+			return relink("usage", q, "team", team)
+		}
+		return relink("usage", q, "team", team, "by", "job")
+	}
+	page := usagePage{Pool: reply.GetPool(), By: by, Groups: groups, Since: stamp(reply.GetSince()), Tiles: usageTiles(reply.GetTotal())}
+	rows := usageRows(reply.GetRows(), by, teamLink)
 	rows = rows[min(skip, uint64(len(rows))):]
 	if page.Filter, page.Rows = q, rows[:min(pageRows, len(rows))]; len(rows) > pageRows {
 		page.Next = nextNumber("usage", q, skip+pageRows)

@@ -23,6 +23,7 @@ func Terms(job *qpb.Job) []explain.Fact {
 		f.add("Finish by", explain.Moment(job.GetFinishBy().GetSeconds())+" UTC"+lateness(job))
 	}
 	f.add("Estimate", Estimate(job.GetEstimate()))
+	f.add("Next window", job.GetEstimate().GetWindow())
 	if job.GetMaxRunning() > 0 {
 		f.add("Cap", "at most "+explain.Plural(job.GetMaxRunning(), "task")+" at once")
 	}

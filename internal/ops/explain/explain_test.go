@@ -110,7 +110,7 @@ func TestARealKillsDetailGivesTheReadingsAndTheChoice(t *testing.T) {
 	for step := 1; len(d.Evict) == 0 && step < 128; step++ {
 		service := host.Service{Name: "checkout", Request: size(16, 120), Memory: grant.Bytes(step) * grant.GiB}
 		sample := host.Sample{At: mono.Time(0).Add(time.Duration(step) * host.Step), Capacity: size(32, 128), Services: []host.Service{service}}
-		rule.Decide(&sample, []host.Container{victim}, &d)
+		rule.Decide(&planner.Inputs{Sample: &sample, Containers: []host.Container{victim}}, &d)
 	}
 	if len(d.Evict) == 0 {
 		t.Fatal("nothing was evicted")
@@ -133,7 +133,7 @@ func TestAKillForCPUNamesTheServiceThatGrewAndNotTheLargest(t *testing.T) {
 		if sample.Services[1].CPU += host.Step; step > 600 {
 			sample.Services[1].CPU += 11 * host.Step
 		}
-		rule.Decide(&sample, []host.Container{victim}, &d)
+		rule.Decide(&planner.Inputs{Sample: &sample, Containers: []host.Container{victim}}, &d)
 	}
 	if len(d.Evict) == 0 || !strings.Contains(d.Evict[0].Why.Detail, "; checkout grew most; it ") {
 		t.Errorf("got %v", d.Evict)
@@ -178,6 +178,22 @@ func TestASplitNeverExceedsTheCapacity(t *testing.T) {
 	to := apipb.ResourcesTo
 	got := SplitOf(&pb.Totals{Capacity: to(size(32, 100)), Services: to(size(30, 40)), Batch: to(size(5, 10)), Target: to(size(9, 50))})
 	equal(t, "split", got, Split{Capacity: size(32, 100), Services: size(30, 40), Batch: size(2, 10), Unused: size(0, 40), Idle: size(0, 10)})
+}
+
+func TestOvercommitIsNotPutDownToTheServices(t *testing.T) {
+	var added []string
+	for _, s := range (Node{Capacity: size(1, 8), Offer: size(2, 8), Target: size(2, 8)}).Steps() {
+		if s.Sign == "+" {
+			added = append(added, s.Name)
+		}
+	}
+	equal(t, "what is added", strings.Join(added, ", "), "overcommit")
+}
+
+func TestOneNodesOvercommitHidesNoOthersIdleCores(t *testing.T) {
+	to := apipb.ResourcesTo
+	got := SplitOf(&pb.Totals{Capacity: to(size(64, 0)), Services: to(size(20, 0)), Batch: to(size(15, 0)), Target: to(size(50, 0)), Unlent: to(size(22, 0))})
+	equal(t, "split", got, Split{Capacity: size(64, 0), Services: size(20, 0), Batch: size(15, 0), Unused: size(7, 0), Idle: size(22, 0)})
 }
 
 func TestPressureShowsTheFewThatSuffer(t *testing.T) {

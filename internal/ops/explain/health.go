@@ -8,6 +8,7 @@ import (
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -50,6 +51,8 @@ func Health(s *pb.GetStatusResponse) []Finding {
 			all = append(all, Finding{Note, "broker " + b.GetName() + " is shutting down", ""})
 		case !b.GetReady():
 			all = append(all, Finding{Problem, fmt.Sprintf("broker %s is not ready: %s", b.GetName(), b.GetProblem()), ""})
+		case b.GetShedding() != nil:
+			all = append(all, Finding{Warning, "broker " + b.GetName() + " has shed starts or new links in the last minute: " + whyItSheds(b.GetShedding()), ""})
 		case float64(b.GetLinks()) >= crowded*float64(b.GetMaxLinks()):
 			text := fmt.Sprintf("broker %s holds %s of its %s links: add a broker", b.GetName(), Count(b.GetLinks()), Count(b.GetMaxLinks()))
 			all = append(all, Finding{Warning, text, ""})
@@ -60,7 +63,7 @@ func Health(s *pb.GetStatusResponse) []Finding {
 		if s.MissingNodes == nil && len(s.GetLedgerProblems()) == 0 {
 			all = append(all, Finding{Warning, "the ledger did not say in time whether any node is missing", MissingNodesCommand})
 		}
-		all = slices.Concat(all, cloneHealth(s), zoneHealth(s.GetBrokers()), quorumHealth(s.GetMembers()), upgradeHealth(s), missingHealth(s), faultHealth(s.GetTotals()))
+		all = slices.Concat(all, cloneHealth(s), zoneHealth(s.GetBrokers()), quorumHealth(s.GetMembers()), missingHealth(s), faultHealth(s.GetTotals()))
 		for _, p := range s.GetPools() {
 			all = append(all, poolHealth(p)...)
 		}
@@ -70,6 +73,13 @@ func Health(s *pb.GetStatusResponse) []Finding {
 	}
 	slices.SortStableFunc(all, func(a, b Finding) int { return cmp.Compare(a.Level, b.Level) })
 	return all
+}
+
+func whyItSheds(s *pb.Shedding) string {
+	if s.GetSlowLedger() {
+		return "its commits were too slow, so look at its CPU, and at the CPU and disk of the ledger's leader"
+	}
+	return fmt.Sprintf("it got %.2f cores and needed at least %.2f, so give it more CPU or add a broker", s.GetCoresUsed(), s.GetCoresNeeded())
 }
 
 func poolHealth(p *pb.Pool) (all []Finding) {
@@ -92,6 +102,8 @@ func poolHealth(p *pb.Pool) (all []Finding) {
 		add(Warning, "is stopped: it lends nothing until the switch is reset", "sublet policy history")
 	case p.GetCordoned():
 		add(Note, "is cordoned: it takes no new work", "sublet uncordon --pool "+name)
+	case p.GetWindow() != nil:
+		add(Note, "is capped: "+apipb.WindowFrom(p.GetWindow()).String(), "sublet policy get")
 	case p.GetHalted():
 		add(Note, "grows no grant for now: many of its nodes shrank together", "")
 	case nearItsTotal(p):
@@ -117,6 +129,8 @@ func PoolState(p *pb.Pool) string {
 		return "ends unconfirmed"
 	case p.GetCordoned():
 		return "cordoned"
+	case p.GetWindow() != nil:
+		return "capped"
 	case p.GetHalted():
 		return "growth halted"
 	default:
@@ -126,10 +140,13 @@ func PoolState(p *pb.Pool) string {
 
 // BrokerState says whether a broker is ready, or why not.
 func BrokerState(b *pb.BrokerStatus) string {
-	if b.GetReady() {
-		return "ready"
+	switch {
+	case !b.GetReady():
+		return "not ready: " + b.GetProblem()
+	case b.GetShedding() != nil:
+		return "ready, but has shed lately"
 	}
-	return "not ready: " + b.GetProblem()
+	return "ready"
 }
 
 // Doubtful reports whether a status comes from a broker that is not ready, which may take the rest for dead.
@@ -158,15 +175,18 @@ type Split struct {
 func SplitOf(t *pb.Totals) Split {
 	from := apipb.ResourcesFrom
 	s := Split{Capacity: from(t.GetCapacity())}
-	s.Idle = s.Capacity
+	left := s.Capacity
 	take := func(part grant.Resources) grant.Resources {
-		part = part.Min(s.Idle)
-		s.Idle = s.Idle.Sub(part)
+		part = part.Min(left)
+		left = left.Sub(part)
 		return part
 	}
 	s.Services = take(from(t.GetServices()))
 	s.Batch = take(from(t.GetBatch()))
-	s.Unused = take(from(t.GetTarget()).Beyond(s.Batch))
+	// One node's figures say what it leaves unlent, and so may lack that sum. Those of several give only a lower bound.
+	usage := link.Usage{Services: s.Services, Batch: s.Batch}
+	s.Idle = take(usage.Unlent(s.Capacity, from(t.GetTarget())).Max(from(t.GetUnlent())))
+	s.Unused = left
 	return s
 }
 

@@ -34,6 +34,7 @@ type Node struct {
 	// TargetBound is the name of a policy.Bound, or one of those below.
 	TargetBound string
 	Rule        string // The operator's reason for a cordon, and a drain's deadline.
+	Ushers      string // What they do, as a sentence.
 }
 
 // An agent is told its target, but not what bound it.
@@ -61,6 +62,7 @@ var offerBounds = map[string]string{
 	link.BoundUnenforced.String():  "a limit could not be written; run 'sublet doctor' on the node",
 	link.BoundCantStart.String():   "the node can start no container; 'sublet agent status' there says why",
 	link.BoundReclaimCost.String(): "more batch memory could not be freed in time for a surge; small pages cost the most",
+	link.BoundService.String():     "a service allows no batch beside it, or is paused; see 'sublet services'",
 	link.BoundSwitchedOff.String(): "lending is switched off on the node; run 'sublet agent on' there",
 }
 
@@ -98,6 +100,11 @@ func NodeOf(m *pb.Node) Node {
 		Reserve: from(m.GetReserve()), Offer: from(m.GetOffer()), Limit: from(m.GetLimit()), Batch: from(m.GetBatch()),
 		Target: from(m.GetGrant().GetTarget()), Allocated: from(m.GetGrant().GetAllocated()), Containers: int(m.GetContainers()),
 		Waiting: int(m.GetWaiting()), OfferBound: m.GetOfferBound(), TargetBound: m.GetPolicyBound(),
+	}
+	if whose := m.GetUshers(); whose == "all" { // An older broker does not say.
+		n.Ushers = "Ushers: " + UshersMove(whose) + "."
+	} else if whose != "" {
+		n.Ushers = "Ushers: " + UshersMove(whose) + ". On the node, 'sublet explain node' says why."
 	}
 	renewal := "this link has not renewed its grant"
 	if m.GetLastRenewal() != nil {
@@ -148,11 +155,14 @@ func (n Node) Steps() []Step {
 		s.Sign, left = "-", left.Sub(s.Amount)
 		steps = append(steps, s)
 	}
-	// reach takes what remains down, or up, to a known result.
-	reach := func(result, down, up Step) {
-		down.Amount, up.Amount, up.Sign = left.Beyond(result.Amount), result.Amount.Beyond(left), "+"
-		if less(down); !up.Amount.IsZero() {
-			steps = append(steps, up)
+	// reach takes what remains down, or up, to a known result. The amounts of ups must add up to its excess.
+	reach := func(result, down Step, ups ...Step) {
+		down.Amount = left.Beyond(result.Amount)
+		less(down)
+		for _, up := range ups {
+			if up.Sign = "+"; !up.Amount.IsZero() {
+				steps = append(steps, up)
+			}
 		}
 		result.Sign, left = "=", result.Amount
 		steps = append(steps, result)
@@ -167,14 +177,16 @@ func (n Node) Steps() []Step {
 	if idle {
 		held.Note = "the offer moves in coarse steps"
 	}
-	reach(Step{Name: "offer", Amount: n.Offer, Note: "what the node expects to stay idle"},
-		held, Step{Name: "passing peak", Note: "the services use more this instant than the offer allows for"})
+	excess := n.Offer.Beyond(left)
+	reach(Step{Name: "offer", Amount: n.Offer, Note: "what the node offers to batch's requests"}, held,
+		Step{Name: "overcommit", Amount: grant.Resources{CPU: excess.CPU}, Note: "requests may exceed the idle CPU, which their containers then share"},
+		Step{Name: "passing peak", Amount: grant.Resources{Memory: excess.Memory}, Note: "the services use more this instant than the offer allows for"})
 	cut := Step{Name: "fleet policy", Binds: !own}
 	if n.byPolicy() {
 		cut.Note = "bound by: " + n.TargetBound
 	}
 	reach(Step{Name: "grant", Amount: n.Target, Note: "its target: new work must fit this"},
-		cut, Step{Name: "on its way", Note: "the offer has just fallen, and the grant will follow"})
+		cut, Step{Name: "on its way", Amount: n.Target.Beyond(n.Offer), Note: "the offer has just fallen, and the grant will follow"})
 	less(Step{Name: "allocated", Amount: n.Allocated, Note: "the requests of " + Plural(n.Containers, "container")})
 	if over := n.Allocated.Beyond(n.Target); !over.IsZero() {
 		steps = append(steps, Step{Sign: "+", Name: "above target", Amount: over, Note: "work that was there before the grant fell"})

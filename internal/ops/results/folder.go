@@ -100,6 +100,20 @@ func PlaceOf(local, output string, pack bool) Place {
 
 func (p Place) packed() bool { return p.takes != nil }
 
+// Compare orders places so that each folder is saved before anything makes it on the way to something else.
+func (p Place) Compare(o Place) int {
+	last := func(is bool) int {
+		if is {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(last(!p.packed())-last(!o.packed()), cmp.Compare(p.name, o.name), last(p.glob)-last(o.glob))
+}
+
+// SharesFolder reports whether two globs put their matches in one folder.
+func (p Place) SharesFolder(o Place) bool { return p.glob && o.glob && p.name == o.name }
+
 // folder is the one that has the output's files.
 func (p Place) folder() string {
 	if p.packed() {

@@ -2,7 +2,8 @@ package results
 
 import (
 	"cmp"
-	"fmt"
+	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -11,8 +12,6 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"sublet.example/sublet/internal/base/knownbug"
 )
 
 // saverVar makes this program save one output, on its first thread, which is the one that is traced.
@@ -23,11 +22,17 @@ func init() {
 	if !set {
 		return
 	}
-	save := layOver
-	if command == "fetch" {
-		save = replace
+	save := replace
+	if command == "run" {
+		save = func(dir, output string, write func(io.Writer) error) error {
+			f, err := Open(dir)
+			if err != nil {
+				return err
+			}
+			return errors.Join(f.LayOver(PlaceOf(output, output, true), false, write), f.Close())
+		}
 	}
-	if err := save(".", output, tree{"a": "new", "b": "new"}.pack); err != nil {
+	if err := save(".", output, tree{"a": "new", "b": "new"}.pack); err != nil && !errors.Is(err, ErrNeedsMerge) {
 		panic(err)
 	}
 	os.Exit(0)
@@ -86,13 +91,11 @@ func TestAKillLeavesNoPartOfAFolderThatIsNewOrFetched(t *testing.T) {
 }
 
 func TestAKillLeavesNoPartOfAnOutputAmongOtherFiles(t *testing.T) {
-	for _, save := range []string{"run out/", "run out/?", "fetch out/?"} {
-		for as, before := range map[string]tree{"new none": {"out/other": "own"}, "none old": olderResult} {
-			var broken error
-			if left := leftByTheWorstKill(t, save, before); left != wholeResult {
-				broken = fmt.Errorf("%s left %v", save, left)
+	for untouched, before := range map[[2]string]tree{{"none", "none"}: {"out/other": "own"}, {"old", "old"}: olderResult} {
+		for save, want := range map[string][2]string{"run out/": untouched, "run out/?": untouched, "fetch out/?": wholeResult} {
+			if left := leftByTheWorstKill(t, save, before); left != want {
+				t.Errorf("%s left %v", save, left)
 			}
-			knownbug.Shows(t, "killed-save-leaves-a-part", as, broken)
 		}
 	}
 }

@@ -40,7 +40,7 @@ func TestALinkThatOneOutputKeepsAndAnotherFollowsIsSavedFollowed(t *testing.T) {
 		f, err := Open(dir)
 		must(t, err)
 		for _, name := range order {
-			must(t, f.LayOver(PlaceOf(name, name, true), outputs[name]))
+			must(t, f.LayOver(PlaceOf(name, name, true), true, outputs[name]))
 		}
 		must(t, f.Close())
 		wantTree(t, dir, want)

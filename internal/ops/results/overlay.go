@@ -16,18 +16,26 @@ import (
 // mostPlans bounds how often an output is laid out anew, since another process has changed the same folder meanwhile.
 const mostPlans = 100
 
+// ErrNeedsMerge is for an output of several files whose folder exists. No system call adds two files to a folder at once, so a kill
+// could leave a part of the output there.
+var ErrNeedsMerge = errors.New("its folder already exists")
+
 // Check finds the usual obstacles to [Folder.LayOver], before there is an output.
-func (f *Folder) Check(p Place) error {
+func (f *Folder) Check(p Place, merge bool) error {
 	at, err := f.reach(p.folder())
 	if err != nil {
 		return err
 	}
-	if info, err := f.look(p.name); err != nil {
+	switch info, err := f.look(p.name); {
+	case err != nil:
 		return err
-	} else if info != nil && info.IsDir() && !p.packed() {
+	case info == nil:
+	case info.IsDir() && !p.packed():
 		return errors.New("a folder has that name; for a folder, end the name with a slash")
-	} else if info != nil && isSpecial(info) {
+	case isSpecial(info):
 		return errSpecial(p.name)
+	case p.packed() && !merge:
+		return ErrNeedsMerge
 	}
 	if err := unix.Access(filepath.Join(f.root.Name(), at), unix.W_OK); err != nil {
 		return fmt.Errorf("the folder %s: %w", at, err)
@@ -40,8 +48,9 @@ func errSpecial(name string) error {
 }
 
 // LayOver saves an output among what is there, in place of the files that have its names. If any of it can't have its place,
-// none of it gets one, and the error says where it is kept. One may run at a time.
-func (f *Folder) LayOver(p Place, write func(io.Writer) error) error {
+// none of it gets one, and the error says where it is kept. Unless merge is set, that includes an output that would need more than one
+// rename. One may run at a time.
+func (f *Folder) LayOver(p Place, merge bool, write func(io.Writer) error) error {
 	d, err := f.Draft(p)
 	if err != nil {
 		return err
@@ -53,7 +62,7 @@ func (f *Folder) LayOver(p Place, write func(io.Writer) error) error {
 	}
 	beside := func(kind string) string { return path.Join(path.Dir(d.dir), "sublet-"+kind+"-"+rand.Text()[:8]) }
 	for range mostPlans {
-		o := overlay{Folder: f, place: p, replaced: beside("replaced")}
+		o := overlay{Folder: f, place: p, mayMerge: merge, replaced: beside("replaced")}
 		if err = o.lay(arrived, p); o.placed {
 			f.noteLaid(p, o.in)
 			return err
@@ -74,6 +83,7 @@ type overlay struct {
 	*Folder
 
 	place    Place
+	mayMerge bool
 	replaced string // It has the older files until all new ones are in place. So a kill loses none, and leaves no mix.
 	out, in  []move
 	merged   []mergedFolder // Each comes before those inside it.
@@ -96,6 +106,9 @@ func (o *overlay) lay(arrived string, p Place) error {
 	err := o.plan(move{arrived, p.name})
 	if len(o.in) == 1 && !o.follows { // That is one step as it is.
 		o.out = nil
+	}
+	if err == nil && len(o.in) > 1 && !o.mayMerge {
+		err = ErrNeedsMerge
 	}
 	if err == nil {
 		err = o.moveAll(slices.Concat(o.out, o.in))

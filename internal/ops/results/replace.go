@@ -1,6 +1,7 @@
 package results
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -58,7 +59,7 @@ func (d *Draft) Replace(p Place, supersedes bool, write func(io.Writer) error) e
 		return err
 	}
 	// In this order a kill leaves no mix of two results, and loses nothing of the older one.
-	if err := f.moveAll(slices.Concat(out, in)); err != nil {
+	if err := f.moveUnseen(p, slices.Concat(out, in)); err != nil {
 		return err
 	}
 	for m := range f.asideAround(in) {
@@ -90,12 +91,35 @@ func (f *Folder) SetAside(p Place) error {
 	}
 	out, err := f.toStale(slices.DeleteFunc(older, f.hasLaid))
 	if err == nil {
-		err = f.moveAll(out)
+		err = f.moveUnseen(p, out)
 	}
 	if err == nil {
 		f.setAside.Add(int64(len(out)))
 	}
 	return err
+}
+
+// moveUnseen is [Folder.moveAll] for moves into and out of a place. A glob's folder has another name meanwhile, so a kill leaves
+// no folder, and never one with only some of the matches.
+func (f *Folder) moveUnseen(p Place, moves []move) error {
+	if !p.glob || len(moves) < 2 {
+		return f.moveAll(moves)
+	}
+	aside := "sublet-unfinished-" + rand.Text()[:8]
+	meanwhile := func(name string) string {
+		if path.Dir(name) == p.name {
+			return path.Join(aside, path.Base(name))
+		}
+		return name
+	}
+	unseen := []move{{p.name, aside}}
+	for _, m := range moves {
+		unseen = append(unseen, move{meanwhile(m.from), meanwhile(m.to)})
+	}
+	if err := f.moveAll(append(unseen, move{aside, p.name})); err != nil {
+		return err
+	}
+	return f.sync(p.name)
 }
 
 // occupants returns what is in a place.

@@ -76,7 +76,7 @@ func layOver(dir, output string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.LayOver(PlaceOf(output, output, true), write), f.Close())
+	return errors.Join(f.LayOver(PlaceOf(output, output, true), true, write), f.Close())
 }
 
 func replace(dir, output string, write func(io.Writer) error) error {
@@ -168,7 +168,7 @@ func TestTwoOutputsWithOneLocalNameAreBothKept(t *testing.T) {
 	f, err := Open(dir)
 	must(t, err)
 	lay := func(glob, content string) error {
-		return f.LayOver(PlaceOf(glob, glob, true), tree{"part-1.csv": content}.pack)
+		return f.LayOver(PlaceOf(glob, glob, true), true, tree{"part-1.csv": content}.pack)
 	}
 	must(t, lay("*.csv", "train"), lay("*-1.*", "train"))
 	if lay("part-*", "test") == nil {

@@ -30,10 +30,10 @@ func (f *Folder) has(name string, kind fs.FileMode) bool {
 func TestNoOutputIsLaidOverANamedPipe(t *testing.T) {
 	refusal := func(err error) bool { return err != nil && strings.Contains(err.Error(), "out/rows is a pipe") }
 	overAPipe(t, func(f *Folder, p Place, write func(io.Writer) error) {
-		if err := f.Check(p); !p.packed() && !refusal(err) {
+		if err := f.Check(p, true); !p.packed() && !refusal(err) {
 			t.Errorf("the check of %+v gave %v", p, err)
 		}
-		err := f.LayOver(p, write)
+		err := f.LayOver(p, true, write)
 		if kept, _ := filepath.Glob(f.root.Name() + "/sublet-unsaved-*"); !refusal(err) || len(kept) != 1 || !f.has("out/rows", fs.ModeNamedPipe) {
 			t.Errorf("%+v gave %v, and is kept as %q", p, err, kept)
 		}

@@ -35,6 +35,11 @@ func Status(w io.Writer, s *pb.GetStatusResponse) error {
 	fmt.Fprintln(w)
 	Line(w, "Cluster %s, as %s sees it: %s, policy version %d.",
 		cmp.Or(s.GetCluster(), "unknown"), s.GetAnsweredBy(), explain.Plural(s.GetTotals().GetNodes(), "node"), s.GetPolicyVersion())
+	for _, p := range s.GetPools() {
+		if next := p.GetNextWindow(); next != nil {
+			Line(w, "The next window of pool %s: %v.", p.GetName(), apipb.WindowFrom(next))
+		}
+	}
 	return Sections(w, splitTable(explain.SplitOf(s.GetTotals())), poolTable(s.GetPools()), brokerTable(s.GetBrokers()), memberTable(s.GetMembers()))
 }
 
@@ -141,6 +146,9 @@ func Node(w io.Writer, n explain.Node) error {
 	}
 	footer := NewTable()
 	footer.Row(n.Now())
+	if n.Ushers != "" {
+		footer.Row(n.Ushers)
+	}
 	footer.Row(n.Standing)
 	return Sections(w, t, footer)
 }

@@ -234,6 +234,23 @@ func (l *Log) Append(entries []*raft.Log) error {
 	return nil
 }
 
+// Rotate has later entries go to another file, and returns the index of the last one before those.
+func (l *Log) Rotate() (last uint64, _ error) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.tail().count() == 0 {
+		return l.last, nil
+	}
+	return l.last, l.startSegment()
+}
+
+// Stores reports whether its files have any entry up to an index, even one that was dropped.
+func (l *Log) Stores(through uint64) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return slices.ContainsFunc(l.segments, func(s *segment) bool { return s.count() > 0 && s.first <= through })
+}
+
 // startSegment names the new file in the old one's header only once both are safe.
 func (l *Log) startSegment() error {
 	l.syncing.Lock()

@@ -357,9 +357,11 @@ type BrokerStatus struct {
 	// The first five of its nodes whose names a second machine keeps claiming, and how many there are.
 	ClonedNodes []string `protobuf:"bytes,12,rep,name=cloned_nodes,json=clonedNodes,proto3" json:"cloned_nodes,omitempty"`
 	ClonedCount uint32   `protobuf:"varint,13,opt,name=cloned_count,json=clonedCount,proto3" json:"cloned_count,omitempty"`
-	// Its --max-lease. A broker of 0.3.0 does not say.
-	MaxLease      *durationpb.Duration `protobuf:"bytes,14,opt,name=max_lease,json=maxLease,proto3" json:"max_lease,omitempty"`
-	Zone          string               `protobuf:"bytes,25,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The longest lease that its ledger allows. Unset until that is fixed, during an upgrade from 0.5.0.
+	MaxLease *durationpb.Duration `protobuf:"bytes,14,opt,name=max_lease,json=maxLease,proto3" json:"max_lease,omitempty"`
+	// Set if it has shed starts or new links in the last minute.
+	Shedding      *Shedding `protobuf:"bytes,15,opt,name=shedding,proto3" json:"shedding,omitempty"`
+	Zone          string    `protobuf:"bytes,25,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,11 +494,81 @@ func (x *BrokerStatus) GetMaxLease() *durationpb.Duration {
 	return nil
 }
 
+func (x *BrokerStatus) GetShedding() *Shedding {
+	if x != nil {
+		return x.Shedding
+	}
+	return nil
+}
+
 func (x *BrokerStatus) GetZone() string {
 	if x != nil {
 		return x.Zone
 	}
 	return ""
+}
+
+// Why a broker sheds work.
+type Shedding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ledger's commits are too slow for starts. Otherwise the broker itself is short of CPU.
+	SlowLedger bool `protobuf:"varint,1,opt,name=slow_ledger,json=slowLedger,proto3" json:"slow_ledger,omitempty"`
+	// The cores that it used meanwhile, and an estimate of those that all of its work would take.
+	CoresUsed     float32 `protobuf:"fixed32,2,opt,name=cores_used,json=coresUsed,proto3" json:"cores_used,omitempty"`
+	CoresNeeded   float32 `protobuf:"fixed32,3,opt,name=cores_needed,json=coresNeeded,proto3" json:"cores_needed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shedding) Reset() {
+	*x = Shedding{}
+	mi := &file_sublet_v1_operator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shedding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shedding) ProtoMessage() {}
+
+func (x *Shedding) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_operator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shedding.ProtoReflect.Descriptor instead.
+func (*Shedding) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Shedding) GetSlowLedger() bool {
+	if x != nil {
+		return x.SlowLedger
+	}
+	return false
+}
+
+func (x *Shedding) GetCoresUsed() float32 {
+	if x != nil {
+		return x.CoresUsed
+	}
+	return 0
+}
+
+func (x *Shedding) GetCoresNeeded() float32 {
+	if x != nil {
+		return x.CoresNeeded
+	}
+	return 0
 }
 
 // One member of the ledger.
@@ -522,7 +594,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[5]
+	mi := &file_sublet_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +606,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[5]
+	mi := &file_sublet_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +619,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -644,13 +716,16 @@ type Pool struct {
 	KilledCpuMs uint64 `protobuf:"varint,60,opt,name=killed_cpu_ms,json=killedCpuMs,proto3" json:"killed_cpu_ms,omitempty"`
 	// The same for those that ended in any other way, since all brokers were of 0.5.0 or later.
 	DeliveredCpuMs uint64 `protobuf:"varint,61,opt,name=delivered_cpu_ms,json=deliveredCpuMs,proto3" json:"delivered_cpu_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The lower cap that holds now, if there is one, and the first that begins in the next 8 days.
+	Window        *Window `protobuf:"bytes,30,opt,name=window,proto3" json:"window,omitempty"`
+	NextWindow    *Window `protobuf:"bytes,31,opt,name=next_window,json=nextWindow,proto3" json:"next_window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[6]
+	mi := &file_sublet_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +737,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[6]
+	mi := &file_sublet_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +750,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pool) GetName() string {
@@ -797,6 +872,20 @@ func (x *Pool) GetDeliveredCpuMs() uint64 {
 	return 0
 }
 
+func (x *Pool) GetWindow() *Window {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+func (x *Pool) GetNextWindow() *Window {
+	if x != nil {
+		return x.NextWindow
+	}
+	return nil
+}
+
 // Sums over linked nodes. See Node and Grant for the parts.
 type Totals struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -822,13 +911,15 @@ type Totals struct {
 	HurtNodes uint32 `protobuf:"varint,62,opt,name=hurt_nodes,json=hurtNodes,proto3" json:"hurt_nodes,omitempty"`
 	// The nodes whose services have neither a probe nor readings of CPU pressure, and so never count as slow.
 	UnmeasuredNodes uint32 `protobuf:"varint,63,opt,name=unmeasured_nodes,json=unmeasuredNodes,proto3" json:"unmeasured_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What each node neither uses nor lends. It does not follow from the other sums, since a node's target may exceed what it has idle.
+	Unlent        *Resources `protobuf:"bytes,64,opt,name=unlent,proto3" json:"unlent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[7]
+	mi := &file_sublet_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +931,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[7]
+	mi := &file_sublet_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +944,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Totals) GetNodes() uint32 {
@@ -968,6 +1059,13 @@ func (x *Totals) GetUnmeasuredNodes() uint32 {
 	return 0
 }
 
+func (x *Totals) GetUnlent() *Resources {
+	if x != nil {
+		return x.Unlent
+	}
+	return nil
+}
+
 // One linked node.
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -984,10 +1082,10 @@ type Node struct {
 	Requested *Resources `protobuf:"bytes,8,opt,name=requested,proto3" json:"requested,omitempty"`
 	// Kept free for the services' next move.
 	Reserve *Resources `protobuf:"bytes,9,opt,name=reserve,proto3" json:"reserve,omitempty"`
-	// What the node expects to stay idle.
+	// What the node offers to batch's requests. Its CPU may exceed what is idle.
 	Offer *Resources `protobuf:"bytes,10,opt,name=offer,proto3" json:"offer,omitempty"`
 	// What holds the offer down: "idle" (only the services' use and the reserve), "history", "forecast", "latency",
-	// "new_service", "blind", "unenforced", "switched_off", "cant_start" or "loan".
+	// "new_service", "blind", "unenforced", "switched_off", "cant_start", "loan" or "service".
 	OfferBound string `protobuf:"bytes,11,opt,name=offer_bound,json=offerBound,proto3" json:"offer_bound,omitempty"`
 	// The offer after fleet policy.
 	Grant *Grant `protobuf:"bytes,12,opt,name=grant,proto3" json:"grant,omitempty"`
@@ -1003,6 +1101,8 @@ type Node struct {
 	Containers uint32  `protobuf:"varint,17,opt,name=containers,proto3" json:"containers,omitempty"`
 	// Those of them that wait for CPU: they have had under a third of it over the last minute.
 	Waiting uint32 `protobuf:"varint,23,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Whose threads its ushers move: "all", "batch" or "off".
+	Ushers string `protobuf:"bytes,70,opt,name=ushers,proto3" json:"ushers,omitempty"`
 	// By a rule for this node. A pool's cordon shows in policy_bound.
 	Cordoned     bool                   `protobuf:"varint,18,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	CordonReason string                 `protobuf:"bytes,19,opt,name=cordon_reason,json=cordonReason,proto3" json:"cordon_reason,omitempty"`
@@ -1017,7 +1117,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[8]
+	mi := &file_sublet_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1129,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[8]
+	mi := &file_sublet_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1142,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Node) GetName() string {
@@ -1171,6 +1271,13 @@ func (x *Node) GetWaiting() uint32 {
 	return 0
 }
 
+func (x *Node) GetUshers() string {
+	if x != nil {
+		return x.Ushers
+	}
+	return ""
+}
+
 func (x *Node) GetCordoned() bool {
 	if x != nil {
 		return x.Cordoned
@@ -1233,7 +1340,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[9]
+	mi := &file_sublet_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1352,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[9]
+	mi := &file_sublet_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1365,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListNodesRequest) GetPool() string {
@@ -1350,7 +1457,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[10]
+	mi := &file_sublet_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1469,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[10]
+	mi := &file_sublet_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1482,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -1414,7 +1521,7 @@ type MissingNode struct {
 
 func (x *MissingNode) Reset() {
 	*x = MissingNode{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[11]
+	mi := &file_sublet_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1533,7 @@ func (x *MissingNode) String() string {
 func (*MissingNode) ProtoMessage() {}
 
 func (x *MissingNode) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[11]
+	mi := &file_sublet_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1546,7 @@ func (x *MissingNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingNode.ProtoReflect.Descriptor instead.
 func (*MissingNode) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MissingNode) GetName() string {
@@ -1482,7 +1589,7 @@ type ListMissingNodesRequest struct {
 
 func (x *ListMissingNodesRequest) Reset() {
 	*x = ListMissingNodesRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[12]
+	mi := &file_sublet_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1601,7 @@ func (x *ListMissingNodesRequest) String() string {
 func (*ListMissingNodesRequest) ProtoMessage() {}
 
 func (x *ListMissingNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[12]
+	mi := &file_sublet_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1614,7 @@ func (x *ListMissingNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListMissingNodesRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListMissingNodesRequest) GetNamePrefix() string {
@@ -1542,7 +1649,7 @@ type ListMissingNodesResponse struct {
 
 func (x *ListMissingNodesResponse) Reset() {
 	*x = ListMissingNodesResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[13]
+	mi := &file_sublet_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1661,7 @@ func (x *ListMissingNodesResponse) String() string {
 func (*ListMissingNodesResponse) ProtoMessage() {}
 
 func (x *ListMissingNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[13]
+	mi := &file_sublet_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1674,7 @@ func (x *ListMissingNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListMissingNodesResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListMissingNodesResponse) GetNodes() []*MissingNode {
@@ -1593,7 +1700,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[14]
+	mi := &file_sublet_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1712,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[14]
+	mi := &file_sublet_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1725,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetNodeRequest) GetName() string {
@@ -1637,7 +1744,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[15]
+	mi := &file_sublet_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1756,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[15]
+	mi := &file_sublet_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1769,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetNodeResponse) GetNode() *Node {
@@ -1681,7 +1788,7 @@ type ListLiveUsageRequest struct {
 
 func (x *ListLiveUsageRequest) Reset() {
 	*x = ListLiveUsageRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[16]
+	mi := &file_sublet_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1800,7 @@ func (x *ListLiveUsageRequest) String() string {
 func (*ListLiveUsageRequest) ProtoMessage() {}
 
 func (x *ListLiveUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[16]
+	mi := &file_sublet_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1813,7 @@ func (x *ListLiveUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListLiveUsageRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListLiveUsageRequest) GetNode() string {
@@ -1732,7 +1839,7 @@ type ListLiveUsageResponse struct {
 
 func (x *ListLiveUsageResponse) Reset() {
 	*x = ListLiveUsageResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[17]
+	mi := &file_sublet_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1851,7 @@ func (x *ListLiveUsageResponse) String() string {
 func (*ListLiveUsageResponse) ProtoMessage() {}
 
 func (x *ListLiveUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[17]
+	mi := &file_sublet_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1864,7 @@ func (x *ListLiveUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLiveUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListLiveUsageResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListLiveUsageResponse) GetContainers() []*LiveUsage {
@@ -1798,7 +1905,7 @@ type GetHeatMapRequest struct {
 
 func (x *GetHeatMapRequest) Reset() {
 	*x = GetHeatMapRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[18]
+	mi := &file_sublet_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1917,7 @@ func (x *GetHeatMapRequest) String() string {
 func (*GetHeatMapRequest) ProtoMessage() {}
 
 func (x *GetHeatMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[18]
+	mi := &file_sublet_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1930,7 @@ func (x *GetHeatMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeatMapRequest.ProtoReflect.Descriptor instead.
 func (*GetHeatMapRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetHeatMapRequest) GetPool() string {
@@ -1852,7 +1959,7 @@ type GetHeatMapResponse struct {
 
 func (x *GetHeatMapResponse) Reset() {
 	*x = GetHeatMapResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[19]
+	mi := &file_sublet_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1971,7 @@ func (x *GetHeatMapResponse) String() string {
 func (*GetHeatMapResponse) ProtoMessage() {}
 
 func (x *GetHeatMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[19]
+	mi := &file_sublet_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1984,7 @@ func (x *GetHeatMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeatMapResponse.ProtoReflect.Descriptor instead.
 func (*GetHeatMapResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetHeatMapResponse) GetNodes() []string {
@@ -1918,7 +2025,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[20]
+	mi := &file_sublet_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2037,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[20]
+	mi := &file_sublet_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2050,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Policy) GetVersion() uint64 {
@@ -1990,7 +2097,7 @@ type PolicyResponse struct {
 
 func (x *PolicyResponse) Reset() {
 	*x = PolicyResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[21]
+	mi := &file_sublet_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2109,7 @@ func (x *PolicyResponse) String() string {
 func (*PolicyResponse) ProtoMessage() {}
 
 func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[21]
+	mi := &file_sublet_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2122,7 @@ func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyResponse.ProtoReflect.Descriptor instead.
 func (*PolicyResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PolicyResponse) GetPolicy() *Policy {
@@ -2035,7 +2142,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[22]
+	mi := &file_sublet_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2154,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[22]
+	mi := &file_sublet_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2167,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetPolicyRequest) GetVersion() uint64 {
@@ -2078,7 +2185,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[23]
+	mi := &file_sublet_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2197,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[23]
+	mi := &file_sublet_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2210,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 type ListPoliciesResponse struct {
@@ -2115,7 +2222,7 @@ type ListPoliciesResponse struct {
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[24]
+	mi := &file_sublet_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2234,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[24]
+	mi := &file_sublet_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2247,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -2161,7 +2268,7 @@ type PreviewPolicyRequest struct {
 
 func (x *PreviewPolicyRequest) Reset() {
 	*x = PreviewPolicyRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[25]
+	mi := &file_sublet_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2280,7 @@ func (x *PreviewPolicyRequest) String() string {
 func (*PreviewPolicyRequest) ProtoMessage() {}
 
 func (x *PreviewPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[25]
+	mi := &file_sublet_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2293,7 @@ func (x *PreviewPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviewPolicyRequest.ProtoReflect.Descriptor instead.
 func (*PreviewPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PreviewPolicyRequest) GetSource() string {
@@ -2214,7 +2321,7 @@ type PreviewPolicyResponse struct {
 
 func (x *PreviewPolicyResponse) Reset() {
 	*x = PreviewPolicyResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[26]
+	mi := &file_sublet_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2333,7 @@ func (x *PreviewPolicyResponse) String() string {
 func (*PreviewPolicyResponse) ProtoMessage() {}
 
 func (x *PreviewPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[26]
+	mi := &file_sublet_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2346,7 @@ func (x *PreviewPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviewPolicyResponse.ProtoReflect.Descriptor instead.
 func (*PreviewPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PreviewPolicyResponse) GetImpacts() []*Impact {
@@ -2281,7 +2388,7 @@ type Impact struct {
 
 func (x *Impact) Reset() {
 	*x = Impact{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[27]
+	mi := &file_sublet_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2400,7 @@ func (x *Impact) String() string {
 func (*Impact) ProtoMessage() {}
 
 func (x *Impact) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[27]
+	mi := &file_sublet_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2413,7 @@ func (x *Impact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Impact.ProtoReflect.Descriptor instead.
 func (*Impact) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Impact) GetPool() string {
@@ -2385,7 +2492,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[28]
+	mi := &file_sublet_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2504,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[28]
+	mi := &file_sublet_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2517,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetPolicyRequest) GetSource() string {
@@ -2447,7 +2554,7 @@ type RollBackPolicyRequest struct {
 
 func (x *RollBackPolicyRequest) Reset() {
 	*x = RollBackPolicyRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[29]
+	mi := &file_sublet_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2566,7 @@ func (x *RollBackPolicyRequest) String() string {
 func (*RollBackPolicyRequest) ProtoMessage() {}
 
 func (x *RollBackPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[29]
+	mi := &file_sublet_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2579,7 @@ func (x *RollBackPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBackPolicyRequest.ProtoReflect.Descriptor instead.
 func (*RollBackPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RollBackPolicyRequest) GetVersion() uint64 {
@@ -2508,7 +2615,7 @@ type CordonRequest struct {
 
 func (x *CordonRequest) Reset() {
 	*x = CordonRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[30]
+	mi := &file_sublet_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2627,7 @@ func (x *CordonRequest) String() string {
 func (*CordonRequest) ProtoMessage() {}
 
 func (x *CordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[30]
+	mi := &file_sublet_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2640,7 @@ func (x *CordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonRequest.ProtoReflect.Descriptor instead.
 func (*CordonRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CordonRequest) GetNodes() []string {
@@ -2569,7 +2676,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[31]
+	mi := &file_sublet_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2688,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[31]
+	mi := &file_sublet_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2701,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrainRequest) GetNodes() []string {
@@ -2629,7 +2736,7 @@ type UncordonRequest struct {
 
 func (x *UncordonRequest) Reset() {
 	*x = UncordonRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[32]
+	mi := &file_sublet_v1_operator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2748,7 @@ func (x *UncordonRequest) String() string {
 func (*UncordonRequest) ProtoMessage() {}
 
 func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[32]
+	mi := &file_sublet_v1_operator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2761,7 @@ func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonRequest.ProtoReflect.Descriptor instead.
 func (*UncordonRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UncordonRequest) GetNodes() []string {
@@ -2684,7 +2791,7 @@ type SetStopRequest struct {
 
 func (x *SetStopRequest) Reset() {
 	*x = SetStopRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[33]
+	mi := &file_sublet_v1_operator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2803,7 @@ func (x *SetStopRequest) String() string {
 func (*SetStopRequest) ProtoMessage() {}
 
 func (x *SetStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[33]
+	mi := &file_sublet_v1_operator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2816,7 @@ func (x *SetStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStopRequest.ProtoReflect.Descriptor instead.
 func (*SetStopRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetStopRequest) GetStop() bool {
@@ -2733,7 +2840,7 @@ func (x *SetStopRequest) GetReason() string {
 	return ""
 }
 
-// A stop switch, a cordon or a drain.
+// A stop switch, a cordon, a drain, or the pause of a service.
 type Closure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For people, such as "the drain of web-17".
@@ -2743,17 +2850,20 @@ type Closure struct {
 	Pool string `protobuf:"bytes,3,opt,name=pool,proto3" json:"pool,omitempty"`
 	Node string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
 	// Set for a drain.
-	DrainBy       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=drain_by,json=drainBy,proto3" json:"drain_by,omitempty"`
-	Reason        string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
-	Author        string                 `protobuf:"bytes,7,opt,name=author,proto3" json:"author,omitempty"`
-	SetAt         *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
+	DrainBy *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=drain_by,json=drainBy,proto3" json:"drain_by,omitempty"`
+	Reason  string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Author  string                 `protobuf:"bytes,7,opt,name=author,proto3" json:"author,omitempty"`
+	SetAt   *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
+	// These two are set for a pause. One that has ended is listed until the next call of PauseService or ResumeService.
+	Service       string                 `protobuf:"bytes,9,opt,name=service,proto3" json:"service,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[34]
+	mi := &file_sublet_v1_operator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2875,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[34]
+	mi := &file_sublet_v1_operator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2888,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{34}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Closure) GetWhat() string {
@@ -2837,6 +2947,20 @@ func (x *Closure) GetSetAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Closure) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Closure) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
 type ListClosuresRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, only this node's.
@@ -2850,7 +2974,7 @@ type ListClosuresRequest struct {
 
 func (x *ListClosuresRequest) Reset() {
 	*x = ListClosuresRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[35]
+	mi := &file_sublet_v1_operator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2986,7 @@ func (x *ListClosuresRequest) String() string {
 func (*ListClosuresRequest) ProtoMessage() {}
 
 func (x *ListClosuresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[35]
+	mi := &file_sublet_v1_operator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2999,7 @@ func (x *ListClosuresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListClosuresRequest.ProtoReflect.Descriptor instead.
 func (*ListClosuresRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{35}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListClosuresRequest) GetNode() string {
@@ -2912,7 +3036,7 @@ type ListClosuresResponse struct {
 
 func (x *ListClosuresResponse) Reset() {
 	*x = ListClosuresResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[36]
+	mi := &file_sublet_v1_operator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3048,7 @@ func (x *ListClosuresResponse) String() string {
 func (*ListClosuresResponse) ProtoMessage() {}
 
 func (x *ListClosuresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[36]
+	mi := &file_sublet_v1_operator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3061,7 @@ func (x *ListClosuresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListClosuresResponse.ProtoReflect.Descriptor instead.
 func (*ListClosuresResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{36}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListClosuresResponse) GetClosures() []*Closure {
@@ -2973,7 +3097,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[37]
+	mi := &file_sublet_v1_operator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3109,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[37]
+	mi := &file_sublet_v1_operator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3122,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{37}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RevokeRequest) GetSerials() []string {
@@ -3023,7 +3147,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[38]
+	mi := &file_sublet_v1_operator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3159,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[38]
+	mi := &file_sublet_v1_operator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3172,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{38}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{39}
 }
 
 type ListRevokedRequest struct {
@@ -3063,7 +3187,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[39]
+	mi := &file_sublet_v1_operator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3199,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[39]
+	mi := &file_sublet_v1_operator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3212,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{39}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListRevokedRequest) GetKnownVersion() string {
@@ -3120,7 +3244,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[40]
+	mi := &file_sublet_v1_operator_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3256,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[40]
+	mi := &file_sublet_v1_operator_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3269,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{40}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListRevokedResponse) GetSerials() []string {
@@ -3180,7 +3304,7 @@ var File_sublet_v1_operator_proto protoreflect.FileDescriptor
 
 const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x18sublet/v1/operator.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"9\n" +
+	"\x18sublet/v1/operator.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18sublet/v1/services.proto\x1a\x15sublet/v1/types.proto\x1a\x16sublet/v1/window.proto\"9\n" +
 	"\x0fGetTeamsRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
 	"\x04idle\x18\x02 \x01(\bR\x04idle\"\xbf\x01\n" +
@@ -3205,7 +3329,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\rmissing_nodes\x18\t \x01(\rH\x00R\fmissingNodes\x88\x01\x01\x12)\n" +
 	"\x10missing_cordoned\x18\x14 \x01(\rR\x0fmissingCordoned\x12#\n" +
 	"\rfirst_missing\x18\x15 \x03(\tR\ffirstMissingB\x10\n" +
-	"\x0e_missing_nodes\"\xbe\x04\n" +
+	"\x0e_missing_nodes\"\xef\x04\n" +
 	"\fBrokerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -3221,11 +3345,18 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\aleaving\x18\v \x01(\bR\aleaving\x12!\n" +
 	"\fcloned_nodes\x18\f \x03(\tR\vclonedNodes\x12!\n" +
 	"\fcloned_count\x18\r \x01(\rR\vclonedCount\x126\n" +
-	"\tmax_lease\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\bmaxLease\x12\x12\n" +
+	"\tmax_lease\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\bmaxLease\x12/\n" +
+	"\bshedding\x18\x0f \x01(\v2\x13.sublet.v1.SheddingR\bshedding\x12\x12\n" +
 	"\x04zone\x18\x19 \x01(\tR\x04zone\x1a7\n" +
 	"\tEndsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x87\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"m\n" +
+	"\bShedding\x12\x1f\n" +
+	"\vslow_ledger\x18\x01 \x01(\bR\n" +
+	"slowLedger\x12\x1d\n" +
+	"\n" +
+	"cores_used\x18\x02 \x01(\x02R\tcoresUsed\x12!\n" +
+	"\fcores_needed\x18\x03 \x01(\x02R\vcoresNeeded\"\x87\x02\n" +
 	"\fMemberStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -3236,7 +3367,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\tsync_time\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\x12\x12\n" +
 	"\x04zone\x18\b \x01(\tR\x04zone\x12\x1f\n" +
 	"\vzone_needed\x18\t \x01(\bR\n" +
-	"zoneNeeded\"\x83\x05\n" +
+	"zoneNeeded\"\xe2\x05\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x06totals\x18\x02 \x01(\v2\x11.sublet.v1.TotalsR\x06totals\x12%\n" +
@@ -3259,10 +3390,13 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"backlogged\x18\x14 \x01(\bR\n" +
 	"backlogged\x12\"\n" +
 	"\rkilled_cpu_ms\x18< \x01(\x04R\vkilledCpuMs\x12(\n" +
-	"\x10delivered_cpu_ms\x18= \x01(\x04R\x0edeliveredCpuMs\x1a7\n" +
+	"\x10delivered_cpu_ms\x18= \x01(\x04R\x0edeliveredCpuMs\x12)\n" +
+	"\x06window\x18\x1e \x01(\v2\x11.sublet.v1.WindowR\x06window\x122\n" +
+	"\vnext_window\x18\x1f \x01(\v2\x11.sublet.v1.WindowR\n" +
+	"nextWindow\x1a7\n" +
 	"\tEndsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfc\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaa\x06\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x120\n" +
 	"\bcapacity\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\bcapacity\x120\n" +
@@ -3282,10 +3416,11 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"slow_nodes\x18= \x01(\rR\tslowNodes\x12\x1d\n" +
 	"\n" +
 	"hurt_nodes\x18> \x01(\rR\thurtNodes\x12)\n" +
-	"\x10unmeasured_nodes\x18? \x01(\rR\x0funmeasuredNodes\x1a?\n" +
+	"\x10unmeasured_nodes\x18? \x01(\rR\x0funmeasuredNodes\x12,\n" +
+	"\x06unlent\x18@ \x01(\v2\x14.sublet.v1.ResourcesR\x06unlent\x1a?\n" +
 	"\x11NodesByBoundEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd0\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe8\a\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x16\n" +
@@ -3308,7 +3443,8 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"containers\x18\x11 \x01(\rR\n" +
 	"containers\x12\x18\n" +
-	"\awaiting\x18\x17 \x01(\rR\awaiting\x12\x1a\n" +
+	"\awaiting\x18\x17 \x01(\rR\awaiting\x12\x16\n" +
+	"\x06ushers\x18F \x01(\tR\x06ushers\x12\x1a\n" +
 	"\bcordoned\x18\x12 \x01(\bR\bcordoned\x12#\n" +
 	"\rcordon_reason\x18\x13 \x01(\tR\fcordonReason\x125\n" +
 	"\bdrain_by\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\adrainBy\x12:\n" +
@@ -3432,7 +3568,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x04stop\x18\x01 \x01(\bH\x00R\x04stop\x88\x01\x01\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reasonB\a\n" +
-	"\x05_stop\"\xf3\x01\n" +
+	"\x05_stop\"\xbf\x02\n" +
 	"\aClosure\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x12\n" +
 	"\x04stop\x18\x02 \x01(\bR\x04stop\x12\x12\n" +
@@ -3441,7 +3577,10 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\bdrain_by\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\adrainBy\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06author\x18\a \x01(\tR\x06author\x121\n" +
-	"\x06set_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x05setAt\"e\n" +
+	"\x06set_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x05setAt\x12\x18\n" +
+	"\aservice\x18\t \x01(\tR\aservice\x120\n" +
+	"\x05until\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"e\n" +
 	"\x13ListClosuresRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -3462,7 +3601,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\aserials\x18\x01 \x03(\tR\aserials\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\x12\x18\n" +
-	"\abrokers\x18\x04 \x03(\tR\abrokers2\xbc\v\n" +
+	"\abrokers\x18\x04 \x03(\tR\abrokers2\xdc\x0e\n" +
 	"\x0fOperatorService\x12K\n" +
 	"\tGetStatus\x12\x1b.sublet.v1.GetStatusRequest\x1a\x1c.sublet.v1.GetStatusResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\bGetTeams\x12\x1a.sublet.v1.GetTeamsRequest\x1a\x1b.sublet.v1.GetTeamsResponse\"\x03\x90\x02\x01\x12K\n" +
@@ -3471,7 +3610,13 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\aGetNode\x12\x19.sublet.v1.GetNodeRequest\x1a\x1a.sublet.v1.GetNodeResponse\"\x03\x90\x02\x01\x12W\n" +
 	"\rListLiveUsage\x12\x1f.sublet.v1.ListLiveUsageRequest\x1a .sublet.v1.ListLiveUsageResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\n" +
-	"GetHeatMap\x12\x1c.sublet.v1.GetHeatMapRequest\x1a\x1d.sublet.v1.GetHeatMapResponse\"\x03\x90\x02\x01\x12H\n" +
+	"GetHeatMap\x12\x1c.sublet.v1.GetHeatMapRequest\x1a\x1d.sublet.v1.GetHeatMapResponse\"\x03\x90\x02\x01\x12T\n" +
+	"\fListServices\x12\x1e.sublet.v1.ListServicesRequest\x1a\x1f.sublet.v1.ListServicesResponse\"\x03\x90\x02\x01\x12N\n" +
+	"\n" +
+	"GetService\x12\x1c.sublet.v1.GetServiceRequest\x1a\x1d.sublet.v1.GetServiceResponse\"\x03\x90\x02\x01\x12`\n" +
+	"\x10ListSurgeRecords\x12\".sublet.v1.ListSurgeRecordsRequest\x1a#.sublet.v1.ListSurgeRecordsResponse\"\x03\x90\x02\x01\x12I\n" +
+	"\fPauseService\x12\x1e.sublet.v1.PauseServiceRequest\x1a\x19.sublet.v1.PolicyResponse\x12K\n" +
+	"\rResumeService\x12\x1f.sublet.v1.ResumeServiceRequest\x1a\x19.sublet.v1.PolicyResponse\x12H\n" +
 	"\tGetPolicy\x12\x1b.sublet.v1.GetPolicyRequest\x1a\x19.sublet.v1.PolicyResponse\"\x03\x90\x02\x01\x12T\n" +
 	"\fListPolicies\x12\x1e.sublet.v1.ListPoliciesRequest\x1a\x1f.sublet.v1.ListPoliciesResponse\"\x03\x90\x02\x01\x12W\n" +
 	"\rPreviewPolicy\x12\x1f.sublet.v1.PreviewPolicyRequest\x1a .sublet.v1.PreviewPolicyResponse\"\x03\x90\x02\x01\x12C\n" +
@@ -3497,160 +3642,185 @@ func file_sublet_v1_operator_proto_rawDescGZIP() []byte {
 	return file_sublet_v1_operator_proto_rawDescData
 }
 
-var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_sublet_v1_operator_proto_goTypes = []any{
 	(*GetTeamsRequest)(nil),          // 0: sublet.v1.GetTeamsRequest
 	(*GetTeamsResponse)(nil),         // 1: sublet.v1.GetTeamsResponse
 	(*GetStatusRequest)(nil),         // 2: sublet.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 3: sublet.v1.GetStatusResponse
 	(*BrokerStatus)(nil),             // 4: sublet.v1.BrokerStatus
-	(*MemberStatus)(nil),             // 5: sublet.v1.MemberStatus
-	(*Pool)(nil),                     // 6: sublet.v1.Pool
-	(*Totals)(nil),                   // 7: sublet.v1.Totals
-	(*Node)(nil),                     // 8: sublet.v1.Node
-	(*ListNodesRequest)(nil),         // 9: sublet.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 10: sublet.v1.ListNodesResponse
-	(*MissingNode)(nil),              // 11: sublet.v1.MissingNode
-	(*ListMissingNodesRequest)(nil),  // 12: sublet.v1.ListMissingNodesRequest
-	(*ListMissingNodesResponse)(nil), // 13: sublet.v1.ListMissingNodesResponse
-	(*GetNodeRequest)(nil),           // 14: sublet.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),          // 15: sublet.v1.GetNodeResponse
-	(*ListLiveUsageRequest)(nil),     // 16: sublet.v1.ListLiveUsageRequest
-	(*ListLiveUsageResponse)(nil),    // 17: sublet.v1.ListLiveUsageResponse
-	(*GetHeatMapRequest)(nil),        // 18: sublet.v1.GetHeatMapRequest
-	(*GetHeatMapResponse)(nil),       // 19: sublet.v1.GetHeatMapResponse
-	(*Policy)(nil),                   // 20: sublet.v1.Policy
-	(*PolicyResponse)(nil),           // 21: sublet.v1.PolicyResponse
-	(*GetPolicyRequest)(nil),         // 22: sublet.v1.GetPolicyRequest
-	(*ListPoliciesRequest)(nil),      // 23: sublet.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil),     // 24: sublet.v1.ListPoliciesResponse
-	(*PreviewPolicyRequest)(nil),     // 25: sublet.v1.PreviewPolicyRequest
-	(*PreviewPolicyResponse)(nil),    // 26: sublet.v1.PreviewPolicyResponse
-	(*Impact)(nil),                   // 27: sublet.v1.Impact
-	(*SetPolicyRequest)(nil),         // 28: sublet.v1.SetPolicyRequest
-	(*RollBackPolicyRequest)(nil),    // 29: sublet.v1.RollBackPolicyRequest
-	(*CordonRequest)(nil),            // 30: sublet.v1.CordonRequest
-	(*DrainRequest)(nil),             // 31: sublet.v1.DrainRequest
-	(*UncordonRequest)(nil),          // 32: sublet.v1.UncordonRequest
-	(*SetStopRequest)(nil),           // 33: sublet.v1.SetStopRequest
-	(*Closure)(nil),                  // 34: sublet.v1.Closure
-	(*ListClosuresRequest)(nil),      // 35: sublet.v1.ListClosuresRequest
-	(*ListClosuresResponse)(nil),     // 36: sublet.v1.ListClosuresResponse
-	(*RevokeRequest)(nil),            // 37: sublet.v1.RevokeRequest
-	(*RevokeResponse)(nil),           // 38: sublet.v1.RevokeResponse
-	(*ListRevokedRequest)(nil),       // 39: sublet.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),      // 40: sublet.v1.ListRevokedResponse
-	nil,                              // 41: sublet.v1.BrokerStatus.EndsEntry
-	nil,                              // 42: sublet.v1.Pool.EndsEntry
-	nil,                              // 43: sublet.v1.Totals.NodesByBoundEntry
-	nil,                              // 44: sublet.v1.Node.LabelsEntry
-	nil,                              // 45: sublet.v1.ListNodesRequest.LabelsEntry
-	nil,                              // 46: sublet.v1.ListLiveUsageResponse.GuestPoolsEntry
-	(*Team)(nil),                     // 47: sublet.v1.Team
-	(*Resources)(nil),                // 48: sublet.v1.Resources
-	(*durationpb.Duration)(nil),      // 49: google.protobuf.Duration
-	(*Grant)(nil),                    // 50: sublet.v1.Grant
-	(*timestamppb.Timestamp)(nil),    // 51: google.protobuf.Timestamp
-	(*LiveUsage)(nil),                // 52: sublet.v1.LiveUsage
+	(*Shedding)(nil),                 // 5: sublet.v1.Shedding
+	(*MemberStatus)(nil),             // 6: sublet.v1.MemberStatus
+	(*Pool)(nil),                     // 7: sublet.v1.Pool
+	(*Totals)(nil),                   // 8: sublet.v1.Totals
+	(*Node)(nil),                     // 9: sublet.v1.Node
+	(*ListNodesRequest)(nil),         // 10: sublet.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 11: sublet.v1.ListNodesResponse
+	(*MissingNode)(nil),              // 12: sublet.v1.MissingNode
+	(*ListMissingNodesRequest)(nil),  // 13: sublet.v1.ListMissingNodesRequest
+	(*ListMissingNodesResponse)(nil), // 14: sublet.v1.ListMissingNodesResponse
+	(*GetNodeRequest)(nil),           // 15: sublet.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),          // 16: sublet.v1.GetNodeResponse
+	(*ListLiveUsageRequest)(nil),     // 17: sublet.v1.ListLiveUsageRequest
+	(*ListLiveUsageResponse)(nil),    // 18: sublet.v1.ListLiveUsageResponse
+	(*GetHeatMapRequest)(nil),        // 19: sublet.v1.GetHeatMapRequest
+	(*GetHeatMapResponse)(nil),       // 20: sublet.v1.GetHeatMapResponse
+	(*Policy)(nil),                   // 21: sublet.v1.Policy
+	(*PolicyResponse)(nil),           // 22: sublet.v1.PolicyResponse
+	(*GetPolicyRequest)(nil),         // 23: sublet.v1.GetPolicyRequest
+	(*ListPoliciesRequest)(nil),      // 24: sublet.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),     // 25: sublet.v1.ListPoliciesResponse
+	(*PreviewPolicyRequest)(nil),     // 26: sublet.v1.PreviewPolicyRequest
+	(*PreviewPolicyResponse)(nil),    // 27: sublet.v1.PreviewPolicyResponse
+	(*Impact)(nil),                   // 28: sublet.v1.Impact
+	(*SetPolicyRequest)(nil),         // 29: sublet.v1.SetPolicyRequest
+	(*RollBackPolicyRequest)(nil),    // 30: sublet.v1.RollBackPolicyRequest
+	(*CordonRequest)(nil),            // 31: sublet.v1.CordonRequest
+	(*DrainRequest)(nil),             // 32: sublet.v1.DrainRequest
+	(*UncordonRequest)(nil),          // 33: sublet.v1.UncordonRequest
+	(*SetStopRequest)(nil),           // 34: sublet.v1.SetStopRequest
+	(*Closure)(nil),                  // 35: sublet.v1.Closure
+	(*ListClosuresRequest)(nil),      // 36: sublet.v1.ListClosuresRequest
+	(*ListClosuresResponse)(nil),     // 37: sublet.v1.ListClosuresResponse
+	(*RevokeRequest)(nil),            // 38: sublet.v1.RevokeRequest
+	(*RevokeResponse)(nil),           // 39: sublet.v1.RevokeResponse
+	(*ListRevokedRequest)(nil),       // 40: sublet.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),      // 41: sublet.v1.ListRevokedResponse
+	nil,                              // 42: sublet.v1.BrokerStatus.EndsEntry
+	nil,                              // 43: sublet.v1.Pool.EndsEntry
+	nil,                              // 44: sublet.v1.Totals.NodesByBoundEntry
+	nil,                              // 45: sublet.v1.Node.LabelsEntry
+	nil,                              // 46: sublet.v1.ListNodesRequest.LabelsEntry
+	nil,                              // 47: sublet.v1.ListLiveUsageResponse.GuestPoolsEntry
+	(*Team)(nil),                     // 48: sublet.v1.Team
+	(*Resources)(nil),                // 49: sublet.v1.Resources
+	(*durationpb.Duration)(nil),      // 50: google.protobuf.Duration
+	(*Window)(nil),                   // 51: sublet.v1.Window
+	(*Grant)(nil),                    // 52: sublet.v1.Grant
+	(*timestamppb.Timestamp)(nil),    // 53: google.protobuf.Timestamp
+	(*LiveUsage)(nil),                // 54: sublet.v1.LiveUsage
+	(*ListServicesRequest)(nil),      // 55: sublet.v1.ListServicesRequest
+	(*GetServiceRequest)(nil),        // 56: sublet.v1.GetServiceRequest
+	(*ListSurgeRecordsRequest)(nil),  // 57: sublet.v1.ListSurgeRecordsRequest
+	(*PauseServiceRequest)(nil),      // 58: sublet.v1.PauseServiceRequest
+	(*ResumeServiceRequest)(nil),     // 59: sublet.v1.ResumeServiceRequest
+	(*ListServicesResponse)(nil),     // 60: sublet.v1.ListServicesResponse
+	(*GetServiceResponse)(nil),       // 61: sublet.v1.GetServiceResponse
+	(*ListSurgeRecordsResponse)(nil), // 62: sublet.v1.ListSurgeRecordsResponse
 }
 var file_sublet_v1_operator_proto_depIdxs = []int32{
-	47, // 0: sublet.v1.GetTeamsResponse.teams:type_name -> sublet.v1.Team
-	48, // 1: sublet.v1.GetTeamsResponse.idle:type_name -> sublet.v1.Resources
+	48, // 0: sublet.v1.GetTeamsResponse.teams:type_name -> sublet.v1.Team
+	49, // 1: sublet.v1.GetTeamsResponse.idle:type_name -> sublet.v1.Resources
 	4,  // 2: sublet.v1.GetStatusResponse.brokers:type_name -> sublet.v1.BrokerStatus
-	5,  // 3: sublet.v1.GetStatusResponse.members:type_name -> sublet.v1.MemberStatus
-	6,  // 4: sublet.v1.GetStatusResponse.pools:type_name -> sublet.v1.Pool
-	7,  // 5: sublet.v1.GetStatusResponse.totals:type_name -> sublet.v1.Totals
-	49, // 6: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
-	49, // 7: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
-	41, // 8: sublet.v1.BrokerStatus.ends:type_name -> sublet.v1.BrokerStatus.EndsEntry
-	49, // 9: sublet.v1.BrokerStatus.max_lease:type_name -> google.protobuf.Duration
-	49, // 10: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
-	7,  // 11: sublet.v1.Pool.totals:type_name -> sublet.v1.Totals
-	42, // 12: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
-	48, // 13: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
-	48, // 14: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
-	48, // 15: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
-	48, // 16: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
-	48, // 17: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
-	48, // 18: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
-	48, // 19: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
-	48, // 20: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
-	48, // 21: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
-	43, // 22: sublet.v1.Totals.nodes_by_bound:type_name -> sublet.v1.Totals.NodesByBoundEntry
-	44, // 23: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
-	48, // 24: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
-	48, // 25: sublet.v1.Node.services:type_name -> sublet.v1.Resources
-	48, // 26: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
-	48, // 27: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
-	48, // 28: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
-	50, // 29: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
-	48, // 30: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
-	48, // 31: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
-	51, // 32: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
-	49, // 33: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
-	49, // 34: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
-	45, // 35: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
-	8,  // 36: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
-	49, // 37: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
-	11, // 38: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
-	8,  // 39: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
-	52, // 40: sublet.v1.ListLiveUsageResponse.containers:type_name -> sublet.v1.LiveUsage
-	46, // 41: sublet.v1.ListLiveUsageResponse.guest_pools:type_name -> sublet.v1.ListLiveUsageResponse.GuestPoolsEntry
-	51, // 42: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
-	20, // 43: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
-	20, // 44: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
-	51, // 45: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
-	27, // 46: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
-	48, // 47: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
-	48, // 48: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
-	48, // 49: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
-	49, // 50: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
-	51, // 51: sublet.v1.Closure.drain_by:type_name -> google.protobuf.Timestamp
-	51, // 52: sublet.v1.Closure.set_at:type_name -> google.protobuf.Timestamp
-	34, // 53: sublet.v1.ListClosuresResponse.closures:type_name -> sublet.v1.Closure
-	2,  // 54: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
-	0,  // 55: sublet.v1.OperatorService.GetTeams:input_type -> sublet.v1.GetTeamsRequest
-	9,  // 56: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
-	12, // 57: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
-	14, // 58: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
-	16, // 59: sublet.v1.OperatorService.ListLiveUsage:input_type -> sublet.v1.ListLiveUsageRequest
-	18, // 60: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
-	22, // 61: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
-	23, // 62: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
-	25, // 63: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
-	28, // 64: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
-	29, // 65: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
-	30, // 66: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
-	31, // 67: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
-	32, // 68: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
-	33, // 69: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
-	35, // 70: sublet.v1.OperatorService.ListClosures:input_type -> sublet.v1.ListClosuresRequest
-	37, // 71: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
-	39, // 72: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
-	3,  // 73: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
-	1,  // 74: sublet.v1.OperatorService.GetTeams:output_type -> sublet.v1.GetTeamsResponse
-	10, // 75: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
-	13, // 76: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
-	15, // 77: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
-	17, // 78: sublet.v1.OperatorService.ListLiveUsage:output_type -> sublet.v1.ListLiveUsageResponse
-	19, // 79: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
-	21, // 80: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
-	24, // 81: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
-	26, // 82: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
-	21, // 83: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
-	21, // 84: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
-	21, // 85: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
-	21, // 86: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
-	21, // 87: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
-	21, // 88: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
-	36, // 89: sublet.v1.OperatorService.ListClosures:output_type -> sublet.v1.ListClosuresResponse
-	38, // 90: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
-	40, // 91: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
-	73, // [73:92] is the sub-list for method output_type
-	54, // [54:73] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	6,  // 3: sublet.v1.GetStatusResponse.members:type_name -> sublet.v1.MemberStatus
+	7,  // 4: sublet.v1.GetStatusResponse.pools:type_name -> sublet.v1.Pool
+	8,  // 5: sublet.v1.GetStatusResponse.totals:type_name -> sublet.v1.Totals
+	50, // 6: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
+	50, // 7: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
+	42, // 8: sublet.v1.BrokerStatus.ends:type_name -> sublet.v1.BrokerStatus.EndsEntry
+	50, // 9: sublet.v1.BrokerStatus.max_lease:type_name -> google.protobuf.Duration
+	5,  // 10: sublet.v1.BrokerStatus.shedding:type_name -> sublet.v1.Shedding
+	50, // 11: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
+	8,  // 12: sublet.v1.Pool.totals:type_name -> sublet.v1.Totals
+	43, // 13: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
+	49, // 14: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
+	51, // 15: sublet.v1.Pool.window:type_name -> sublet.v1.Window
+	51, // 16: sublet.v1.Pool.next_window:type_name -> sublet.v1.Window
+	49, // 17: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
+	49, // 18: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
+	49, // 19: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
+	49, // 20: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
+	49, // 21: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
+	49, // 22: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
+	49, // 23: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
+	49, // 24: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
+	44, // 25: sublet.v1.Totals.nodes_by_bound:type_name -> sublet.v1.Totals.NodesByBoundEntry
+	49, // 26: sublet.v1.Totals.unlent:type_name -> sublet.v1.Resources
+	45, // 27: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
+	49, // 28: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
+	49, // 29: sublet.v1.Node.services:type_name -> sublet.v1.Resources
+	49, // 30: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
+	49, // 31: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
+	49, // 32: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
+	52, // 33: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
+	49, // 34: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
+	49, // 35: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
+	53, // 36: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
+	50, // 37: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
+	50, // 38: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
+	46, // 39: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
+	9,  // 40: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
+	50, // 41: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
+	12, // 42: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
+	9,  // 43: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
+	54, // 44: sublet.v1.ListLiveUsageResponse.containers:type_name -> sublet.v1.LiveUsage
+	47, // 45: sublet.v1.ListLiveUsageResponse.guest_pools:type_name -> sublet.v1.ListLiveUsageResponse.GuestPoolsEntry
+	53, // 46: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
+	21, // 47: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
+	21, // 48: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
+	53, // 49: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
+	28, // 50: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
+	49, // 51: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
+	49, // 52: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
+	49, // 53: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
+	50, // 54: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
+	53, // 55: sublet.v1.Closure.drain_by:type_name -> google.protobuf.Timestamp
+	53, // 56: sublet.v1.Closure.set_at:type_name -> google.protobuf.Timestamp
+	53, // 57: sublet.v1.Closure.until:type_name -> google.protobuf.Timestamp
+	35, // 58: sublet.v1.ListClosuresResponse.closures:type_name -> sublet.v1.Closure
+	2,  // 59: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
+	0,  // 60: sublet.v1.OperatorService.GetTeams:input_type -> sublet.v1.GetTeamsRequest
+	10, // 61: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
+	13, // 62: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
+	15, // 63: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
+	17, // 64: sublet.v1.OperatorService.ListLiveUsage:input_type -> sublet.v1.ListLiveUsageRequest
+	19, // 65: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
+	55, // 66: sublet.v1.OperatorService.ListServices:input_type -> sublet.v1.ListServicesRequest
+	56, // 67: sublet.v1.OperatorService.GetService:input_type -> sublet.v1.GetServiceRequest
+	57, // 68: sublet.v1.OperatorService.ListSurgeRecords:input_type -> sublet.v1.ListSurgeRecordsRequest
+	58, // 69: sublet.v1.OperatorService.PauseService:input_type -> sublet.v1.PauseServiceRequest
+	59, // 70: sublet.v1.OperatorService.ResumeService:input_type -> sublet.v1.ResumeServiceRequest
+	23, // 71: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
+	24, // 72: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
+	26, // 73: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
+	29, // 74: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
+	30, // 75: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
+	31, // 76: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
+	32, // 77: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
+	33, // 78: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
+	34, // 79: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
+	36, // 80: sublet.v1.OperatorService.ListClosures:input_type -> sublet.v1.ListClosuresRequest
+	38, // 81: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
+	40, // 82: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
+	3,  // 83: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
+	1,  // 84: sublet.v1.OperatorService.GetTeams:output_type -> sublet.v1.GetTeamsResponse
+	11, // 85: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
+	14, // 86: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
+	16, // 87: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
+	18, // 88: sublet.v1.OperatorService.ListLiveUsage:output_type -> sublet.v1.ListLiveUsageResponse
+	20, // 89: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
+	60, // 90: sublet.v1.OperatorService.ListServices:output_type -> sublet.v1.ListServicesResponse
+	61, // 91: sublet.v1.OperatorService.GetService:output_type -> sublet.v1.GetServiceResponse
+	62, // 92: sublet.v1.OperatorService.ListSurgeRecords:output_type -> sublet.v1.ListSurgeRecordsResponse
+	22, // 93: sublet.v1.OperatorService.PauseService:output_type -> sublet.v1.PolicyResponse
+	22, // 94: sublet.v1.OperatorService.ResumeService:output_type -> sublet.v1.PolicyResponse
+	22, // 95: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
+	25, // 96: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
+	27, // 97: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
+	22, // 98: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
+	22, // 99: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
+	22, // 100: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
+	22, // 101: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
+	22, // 102: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
+	22, // 103: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
+	37, // 104: sublet.v1.OperatorService.ListClosures:output_type -> sublet.v1.ListClosuresResponse
+	39, // 105: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
+	41, // 106: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
+	83, // [83:107] is the sub-list for method output_type
+	59, // [59:83] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_operator_proto_init() }
@@ -3658,17 +3828,19 @@ func file_sublet_v1_operator_proto_init() {
 	if File_sublet_v1_operator_proto != nil {
 		return
 	}
+	file_sublet_v1_services_proto_init()
 	file_sublet_v1_types_proto_init()
+	file_sublet_v1_window_proto_init()
 	file_sublet_v1_operator_proto_msgTypes[3].OneofWrappers = []any{}
-	file_sublet_v1_operator_proto_msgTypes[22].OneofWrappers = []any{}
-	file_sublet_v1_operator_proto_msgTypes[33].OneofWrappers = []any{}
+	file_sublet_v1_operator_proto_msgTypes[23].OneofWrappers = []any{}
+	file_sublet_v1_operator_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_operator_proto_rawDesc), len(file_sublet_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -698,7 +698,9 @@ type WatchGrantsResponse struct {
 	// Set only when the list changes.
 	Brokers []*Broker `protobuf:"bytes,5,rep,name=brokers,proto3" json:"brokers,omitempty"`
 	// The most that the pool's unfinished containers may request together. A part that is zero or unset is not capped.
-	Total         *Resources `protobuf:"bytes,6,opt,name=total,proto3" json:"total,omitempty"`
+	Total *Resources `protobuf:"bytes,6,opt,name=total,proto3" json:"total,omitempty"`
+	// Set in the first message, and when it changes. A broker of 0.5.0 sends none.
+	Calendar      *Calendar `protobuf:"bytes,30,opt,name=calendar,proto3" json:"calendar,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +773,13 @@ func (x *WatchGrantsResponse) GetBrokers() []*Broker {
 func (x *WatchGrantsResponse) GetTotal() *Resources {
 	if x != nil {
 		return x.Total
+	}
+	return nil
+}
+
+func (x *WatchGrantsResponse) GetCalendar() *Calendar {
+	if x != nil {
+		return x.Calendar
 	}
 	return nil
 }
@@ -1045,7 +1054,9 @@ type Answer struct {
 	// Set with OUTCOME_REFUSED.
 	Refusal Refusal `protobuf:"varint,4,opt,name=refusal,proto3,enum=sublet.v1.Refusal" json:"refusal,omitempty"`
 	// With a refusal: the node's current grant, if there is one.
-	Grant         *Grant `protobuf:"bytes,5,opt,name=grant,proto3" json:"grant,omitempty"`
+	Grant *Grant `protobuf:"bytes,5,opt,name=grant,proto3" json:"grant,omitempty"`
+	// With OUTCOME_UNAVAILABLE: the broker is shedding starts, so wait this long before you ask again.
+	RetryAfterMs  uint32 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1113,6 +1124,13 @@ func (x *Answer) GetGrant() *Grant {
 		return x.Grant
 	}
 	return nil
+}
+
+func (x *Answer) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 type StopRequest struct {
@@ -1974,7 +1992,7 @@ var File_sublet_v1_scheduler_proto protoreflect.FileDescriptor
 
 const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\n" +
-	"\x19sublet/v1/scheduler.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15sublet/v1/types.proto\"B\n" +
+	"\x19sublet/v1/scheduler.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15sublet/v1/types.proto\x1a\x16sublet/v1/window.proto\"B\n" +
 	"\x12OpenSessionRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x18\n" +
 	"\astandby\x18\x02 \x01(\bR\astandby\"\xd7\x02\n" +
@@ -2017,14 +2035,15 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x12WatchGrantsRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12\x12\n" +
-	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xfa\x01\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xab\x02\n" +
 	"\x13WatchGrantsResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12(\n" +
 	"\x06grants\x18\x03 \x03(\v2\x10.sublet.v1.GrantR\x06grants\x12#\n" +
 	"\x04gone\x18\x04 \x03(\v2\x0f.sublet.v1.GoneR\x04gone\x12+\n" +
 	"\abrokers\x18\x05 \x03(\v2\x11.sublet.v1.BrokerR\abrokers\x12*\n" +
-	"\x05total\x18\x06 \x01(\v2\x14.sublet.v1.ResourcesR\x05total\"0\n" +
+	"\x05total\x18\x06 \x01(\v2\x14.sublet.v1.ResourcesR\x05total\x12/\n" +
+	"\bcalendar\x18\x1e \x01(\v2\x13.sublet.v1.CalendarR\bcalendar\"0\n" +
 	"\x04Gone\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa9\x01\n" +
@@ -2043,13 +2062,14 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x06cursor\x18\x06 \x01(\tR\x06cursorB\v\n" +
 	"\t_template\"?\n" +
 	"\x10AllocateResponse\x12+\n" +
-	"\aanswers\x18\x01 \x03(\v2\x11.sublet.v1.AnswerR\aanswers\"\xb0\x01\n" +
+	"\aanswers\x18\x01 \x03(\v2\x11.sublet.v1.AnswerR\aanswers\"\xd6\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.sublet.v1.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12,\n" +
 	"\arefusal\x18\x04 \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\x12&\n" +
-	"\x05grant\x18\x05 \x01(\v2\x10.sublet.v1.GrantR\x05grant\"\x80\x01\n" +
+	"\x05grant\x18\x05 \x01(\v2\x10.sublet.v1.GrantR\x05grant\x12$\n" +
+	"\x0eretry_after_ms\x18\x06 \x01(\rR\fretryAfterMs\"\x80\x01\n" +
 	"\vStopRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x16\n" +
@@ -2188,12 +2208,13 @@ var file_sublet_v1_scheduler_proto_goTypes = []any{
 	(*Container)(nil),                 // 30: sublet.v1.Container
 	(*Resources)(nil),                 // 31: sublet.v1.Resources
 	(*Grant)(nil),                     // 32: sublet.v1.Grant
-	(*Spec)(nil),                      // 33: sublet.v1.Spec
-	(Refusal)(0),                      // 34: sublet.v1.Refusal
-	(StopReason)(0),                   // 35: sublet.v1.StopReason
-	(*durationpb.Duration)(nil),       // 36: google.protobuf.Duration
-	(State)(0),                        // 37: sublet.v1.State
-	(Reason)(0),                       // 38: sublet.v1.Reason
+	(*Calendar)(nil),                  // 33: sublet.v1.Calendar
+	(*Spec)(nil),                      // 34: sublet.v1.Spec
+	(Refusal)(0),                      // 35: sublet.v1.Refusal
+	(StopReason)(0),                   // 36: sublet.v1.StopReason
+	(*durationpb.Duration)(nil),       // 37: google.protobuf.Duration
+	(State)(0),                        // 38: sublet.v1.State
+	(Reason)(0),                       // 39: sublet.v1.Reason
 }
 var file_sublet_v1_scheduler_proto_depIdxs = []int32{
 	29, // 0: sublet.v1.OpenSessionResponse.brokers:type_name -> sublet.v1.Broker
@@ -2205,55 +2226,56 @@ var file_sublet_v1_scheduler_proto_depIdxs = []int32{
 	11, // 6: sublet.v1.WatchGrantsResponse.gone:type_name -> sublet.v1.Gone
 	29, // 7: sublet.v1.WatchGrantsResponse.brokers:type_name -> sublet.v1.Broker
 	31, // 8: sublet.v1.WatchGrantsResponse.total:type_name -> sublet.v1.Resources
-	13, // 9: sublet.v1.AllocateRequest.allocations:type_name -> sublet.v1.Allocation
-	33, // 10: sublet.v1.AllocateRequest.templates:type_name -> sublet.v1.Spec
-	33, // 11: sublet.v1.Allocation.spec:type_name -> sublet.v1.Spec
-	15, // 12: sublet.v1.AllocateResponse.answers:type_name -> sublet.v1.Answer
-	0,  // 13: sublet.v1.Answer.outcome:type_name -> sublet.v1.Outcome
-	34, // 14: sublet.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	32, // 15: sublet.v1.Answer.grant:type_name -> sublet.v1.Grant
-	35, // 16: sublet.v1.StopRequest.reason:type_name -> sublet.v1.StopReason
-	36, // 17: sublet.v1.ReadEndsRequest.wait:type_name -> google.protobuf.Duration
-	30, // 18: sublet.v1.ReadEndsResponse.containers:type_name -> sublet.v1.Container
-	30, // 19: sublet.v1.GetContainerResponse.container:type_name -> sublet.v1.Container
-	37, // 20: sublet.v1.ListContainersRequest.states:type_name -> sublet.v1.State
-	38, // 21: sublet.v1.ListContainersRequest.reason:type_name -> sublet.v1.Reason
-	30, // 22: sublet.v1.ListContainersResponse.containers:type_name -> sublet.v1.Container
-	1,  // 23: sublet.v1.SchedulerService.OpenSession:input_type -> sublet.v1.OpenSessionRequest
-	1,  // 24: sublet.v1.SchedulerService.OpenSessionStream:input_type -> sublet.v1.OpenSessionRequest
-	3,  // 25: sublet.v1.SchedulerService.Heartbeat:input_type -> sublet.v1.HeartbeatRequest
-	5,  // 26: sublet.v1.SchedulerService.ListGrants:input_type -> sublet.v1.ListGrantsRequest
-	7,  // 27: sublet.v1.SchedulerService.GetGrant:input_type -> sublet.v1.GetGrantRequest
-	9,  // 28: sublet.v1.SchedulerService.WatchGrants:input_type -> sublet.v1.WatchGrantsRequest
-	12, // 29: sublet.v1.SchedulerService.Allocate:input_type -> sublet.v1.AllocateRequest
-	12, // 30: sublet.v1.SchedulerService.AllocateStream:input_type -> sublet.v1.AllocateRequest
-	16, // 31: sublet.v1.SchedulerService.Stop:input_type -> sublet.v1.StopRequest
-	18, // 32: sublet.v1.SchedulerService.ReadEnds:input_type -> sublet.v1.ReadEndsRequest
-	19, // 33: sublet.v1.SchedulerService.FollowEnds:input_type -> sublet.v1.FollowEndsRequest
-	21, // 34: sublet.v1.SchedulerService.GetContainer:input_type -> sublet.v1.GetContainerRequest
-	23, // 35: sublet.v1.SchedulerService.ListContainers:input_type -> sublet.v1.ListContainersRequest
-	27, // 36: sublet.v1.SchedulerService.ReadLogs:input_type -> sublet.v1.ReadLogsRequest
-	25, // 37: sublet.v1.SchedulerService.DeleteCheckpoints:input_type -> sublet.v1.DeleteCheckpointsRequest
-	2,  // 38: sublet.v1.SchedulerService.OpenSession:output_type -> sublet.v1.OpenSessionResponse
-	2,  // 39: sublet.v1.SchedulerService.OpenSessionStream:output_type -> sublet.v1.OpenSessionResponse
-	4,  // 40: sublet.v1.SchedulerService.Heartbeat:output_type -> sublet.v1.HeartbeatResponse
-	6,  // 41: sublet.v1.SchedulerService.ListGrants:output_type -> sublet.v1.ListGrantsResponse
-	8,  // 42: sublet.v1.SchedulerService.GetGrant:output_type -> sublet.v1.GetGrantResponse
-	10, // 43: sublet.v1.SchedulerService.WatchGrants:output_type -> sublet.v1.WatchGrantsResponse
-	14, // 44: sublet.v1.SchedulerService.Allocate:output_type -> sublet.v1.AllocateResponse
-	14, // 45: sublet.v1.SchedulerService.AllocateStream:output_type -> sublet.v1.AllocateResponse
-	17, // 46: sublet.v1.SchedulerService.Stop:output_type -> sublet.v1.StopResponse
-	20, // 47: sublet.v1.SchedulerService.ReadEnds:output_type -> sublet.v1.ReadEndsResponse
-	20, // 48: sublet.v1.SchedulerService.FollowEnds:output_type -> sublet.v1.ReadEndsResponse
-	22, // 49: sublet.v1.SchedulerService.GetContainer:output_type -> sublet.v1.GetContainerResponse
-	24, // 50: sublet.v1.SchedulerService.ListContainers:output_type -> sublet.v1.ListContainersResponse
-	28, // 51: sublet.v1.SchedulerService.ReadLogs:output_type -> sublet.v1.ReadLogsResponse
-	26, // 52: sublet.v1.SchedulerService.DeleteCheckpoints:output_type -> sublet.v1.DeleteCheckpointsResponse
-	38, // [38:53] is the sub-list for method output_type
-	23, // [23:38] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	33, // 9: sublet.v1.WatchGrantsResponse.calendar:type_name -> sublet.v1.Calendar
+	13, // 10: sublet.v1.AllocateRequest.allocations:type_name -> sublet.v1.Allocation
+	34, // 11: sublet.v1.AllocateRequest.templates:type_name -> sublet.v1.Spec
+	34, // 12: sublet.v1.Allocation.spec:type_name -> sublet.v1.Spec
+	15, // 13: sublet.v1.AllocateResponse.answers:type_name -> sublet.v1.Answer
+	0,  // 14: sublet.v1.Answer.outcome:type_name -> sublet.v1.Outcome
+	35, // 15: sublet.v1.Answer.refusal:type_name -> sublet.v1.Refusal
+	32, // 16: sublet.v1.Answer.grant:type_name -> sublet.v1.Grant
+	36, // 17: sublet.v1.StopRequest.reason:type_name -> sublet.v1.StopReason
+	37, // 18: sublet.v1.ReadEndsRequest.wait:type_name -> google.protobuf.Duration
+	30, // 19: sublet.v1.ReadEndsResponse.containers:type_name -> sublet.v1.Container
+	30, // 20: sublet.v1.GetContainerResponse.container:type_name -> sublet.v1.Container
+	38, // 21: sublet.v1.ListContainersRequest.states:type_name -> sublet.v1.State
+	39, // 22: sublet.v1.ListContainersRequest.reason:type_name -> sublet.v1.Reason
+	30, // 23: sublet.v1.ListContainersResponse.containers:type_name -> sublet.v1.Container
+	1,  // 24: sublet.v1.SchedulerService.OpenSession:input_type -> sublet.v1.OpenSessionRequest
+	1,  // 25: sublet.v1.SchedulerService.OpenSessionStream:input_type -> sublet.v1.OpenSessionRequest
+	3,  // 26: sublet.v1.SchedulerService.Heartbeat:input_type -> sublet.v1.HeartbeatRequest
+	5,  // 27: sublet.v1.SchedulerService.ListGrants:input_type -> sublet.v1.ListGrantsRequest
+	7,  // 28: sublet.v1.SchedulerService.GetGrant:input_type -> sublet.v1.GetGrantRequest
+	9,  // 29: sublet.v1.SchedulerService.WatchGrants:input_type -> sublet.v1.WatchGrantsRequest
+	12, // 30: sublet.v1.SchedulerService.Allocate:input_type -> sublet.v1.AllocateRequest
+	12, // 31: sublet.v1.SchedulerService.AllocateStream:input_type -> sublet.v1.AllocateRequest
+	16, // 32: sublet.v1.SchedulerService.Stop:input_type -> sublet.v1.StopRequest
+	18, // 33: sublet.v1.SchedulerService.ReadEnds:input_type -> sublet.v1.ReadEndsRequest
+	19, // 34: sublet.v1.SchedulerService.FollowEnds:input_type -> sublet.v1.FollowEndsRequest
+	21, // 35: sublet.v1.SchedulerService.GetContainer:input_type -> sublet.v1.GetContainerRequest
+	23, // 36: sublet.v1.SchedulerService.ListContainers:input_type -> sublet.v1.ListContainersRequest
+	27, // 37: sublet.v1.SchedulerService.ReadLogs:input_type -> sublet.v1.ReadLogsRequest
+	25, // 38: sublet.v1.SchedulerService.DeleteCheckpoints:input_type -> sublet.v1.DeleteCheckpointsRequest
+	2,  // 39: sublet.v1.SchedulerService.OpenSession:output_type -> sublet.v1.OpenSessionResponse
+	2,  // 40: sublet.v1.SchedulerService.OpenSessionStream:output_type -> sublet.v1.OpenSessionResponse
+	4,  // 41: sublet.v1.SchedulerService.Heartbeat:output_type -> sublet.v1.HeartbeatResponse
+	6,  // 42: sublet.v1.SchedulerService.ListGrants:output_type -> sublet.v1.ListGrantsResponse
+	8,  // 43: sublet.v1.SchedulerService.GetGrant:output_type -> sublet.v1.GetGrantResponse
+	10, // 44: sublet.v1.SchedulerService.WatchGrants:output_type -> sublet.v1.WatchGrantsResponse
+	14, // 45: sublet.v1.SchedulerService.Allocate:output_type -> sublet.v1.AllocateResponse
+	14, // 46: sublet.v1.SchedulerService.AllocateStream:output_type -> sublet.v1.AllocateResponse
+	17, // 47: sublet.v1.SchedulerService.Stop:output_type -> sublet.v1.StopResponse
+	20, // 48: sublet.v1.SchedulerService.ReadEnds:output_type -> sublet.v1.ReadEndsResponse
+	20, // 49: sublet.v1.SchedulerService.FollowEnds:output_type -> sublet.v1.ReadEndsResponse
+	22, // 50: sublet.v1.SchedulerService.GetContainer:output_type -> sublet.v1.GetContainerResponse
+	24, // 51: sublet.v1.SchedulerService.ListContainers:output_type -> sublet.v1.ListContainersResponse
+	28, // 52: sublet.v1.SchedulerService.ReadLogs:output_type -> sublet.v1.ReadLogsResponse
+	26, // 53: sublet.v1.SchedulerService.DeleteCheckpoints:output_type -> sublet.v1.DeleteCheckpointsResponse
+	39, // [39:54] is the sub-list for method output_type
+	24, // [24:39] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_scheduler_proto_init() }
@@ -2262,6 +2284,7 @@ func file_sublet_v1_scheduler_proto_init() {
 		return
 	}
 	file_sublet_v1_types_proto_init()
+	file_sublet_v1_window_proto_init()
 	file_sublet_v1_scheduler_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

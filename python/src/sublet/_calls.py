@@ -25,6 +25,8 @@ _SHORTEST, _USUAL, _LONGEST = 0.25, 2.0, 30.0
 LEAST_WORKERS = 4
 SMALL = 256 << 10
 """The bytes of arguments in a task of several calls. So calls that are small never need a store."""
+_MOST_PASSED = 32
+"""How many calls with other definitions a task may pass over, for each that it takes."""
 
 
 @dataclass
@@ -33,16 +35,10 @@ class Pace:
 
     seconds: float = 0
     calls: float = 0
-    lasts: float = 0
-    """Those of them that no other call could follow in their task."""
 
-    def note(self, seconds: float, last: bool) -> None:
+    def note(self, seconds: float) -> None:
         kept = 0.999 * 0.5**seconds  # Each second of work halves the weight of all before it.
-        self.seconds, self.calls, self.lasts = self.seconds * kept + seconds, self.calls * kept + 1, self.lasts * kept + last
-
-    def may_follow(self, calls: int) -> bool:
-        """Tells whether a task can be expected to go on after so many."""
-        return calls * self.lasts < self.calls
+        self.seconds, self.calls = self.seconds * kept + seconds, self.calls * kept + 1
 
     def each(self) -> float:
         """Until one has returned, a call is taken to fill a task."""
@@ -51,6 +47,8 @@ class Pace:
 
 @dataclass(frozen=True)
 class Function:
+    definitions: bytes
+    """The script's functions, classes and globals that its calls need. Calls share a task only if these are the same."""
     pickled: bytes
     pace: Pace
     chunksize: int | None
@@ -58,6 +56,11 @@ class Function:
     """The map or submit that it is of."""
     sent: tuple[_worker.ById, ...]
     """What it and the initializer took along. A result only names such a class, so that must still exist."""
+
+    def size_beside(self, sent: "Function | None") -> int:
+        """Counts the bytes that another function has not brought."""
+        have = (sent.definitions, sent.pickled) if sent else ()
+        return sum(len(part) for part in (self.definitions, self.pickled) if not any(part is had for had in have))
 
 
 @dataclass(eq=False, slots=True)
@@ -83,7 +86,7 @@ class Call:
     def settle(self, outcome: _worker.Outcome) -> None:
         from ._pickles import load_result
 
-        pickled, traceback, *_ = outcome
+        pickled, traceback, _ = outcome
         try:
             value = load_result(pickled)
         except Exception as error:  # noqa: BLE001 - The future raises it.
@@ -116,9 +119,10 @@ class Batch:
     seconds: float
     """After so long it starts no further call, since they are slower than was thought."""
 
-    def pickled(self, shared: bytes) -> bytes:
-        own = [(None if call.function.pickled is shared else call.function.pickled, call.arguments) for call in self.calls]
-        return pickle.dumps((self.seconds, own), 4)
+    def pickled(self, shared: Function) -> bytes:
+        definitions = self.calls[0].function.definitions
+        own = [(None if call.function.pickled is shared.pickled else call.function.pickled, call.arguments) for call in self.calls]
+        return pickle.dumps((self.seconds, None if definitions is shared.definitions else definitions, own), 4)
 
 
 class Sizer:
@@ -139,24 +143,27 @@ class Sizer:
         return min(max(share / 2, self._floor), _LONGEST if self._full else _USUAL)
 
 
-def take_batch(waiting: deque[Call], seconds: float, shared: bytes) -> Batch:
-    """Takes the next calls, for about so long. Their task's job has the function shared."""
+def take_batch(waiting: deque[Call], seconds: float, shared: Function) -> Batch:
+    """Takes the next calls that have the same definitions, for about so long. Their task's job has the function shared."""
     first = waiting[0].function
     batch, most, left = Batch([], 0, math.inf if first.chunksize else 2 * seconds), first.chunksize or sys.maxsize, seconds
-    sent = shared
-    while waiting:
+    sent, passed = shared, list[Call]()
+    while waiting and len(batch.calls) < most and len(passed) <= _MOST_PASSED * len(batch.calls):
         call = waiting[0]
-        size = batch.size + len(call.arguments) + (0 if call.function.pickled is sent else len(call.function.pickled))
+        if call.function.definitions != first.definitions:
+            passed.append(waiting.popleft())
+            continue
+        size = batch.size + len(call.arguments) + call.function.size_beside(sent)
         most, left = min(most, call.most), left - call.function.pace.each()
-        fits = left > 0 and call.function.pace.may_follow(len(batch.calls))
-        belongs = call.function.source is first.source if first.chunksize else fits and not call.function.chunksize
+        belongs = call.function.source is first.source if first.chunksize else left > 0 and not call.function.chunksize
         if batch.calls and not (belongs and size <= SMALL and len(batch.calls) < most):
             break
         if waiting.popleft().start():
             batch.calls.append(call)
-            batch.size, sent = size, call.function.pickled
+            batch.size, sent = size, call.function
         elif not batch.calls:
             break
+    waiting.extendleft(reversed(passed))
     return batch
 
 

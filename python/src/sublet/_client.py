@@ -8,7 +8,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import replace
 from datetime import date, datetime, timedelta, timezone
 from datetime import time as time_of_day
@@ -94,7 +94,7 @@ class Client:
             schedulers = schedulers.split(",")
         folder = Path(certs or os.environ.get("SUBLET_CERTS") or "/etc/sublet/certs").expanduser().absolute()
         self._transport = Transport([s.strip() for s in schedulers if s.strip()], folder, patience)
-        self._told = self._holds_calls = False
+        self._told = False
 
     def close(self) -> None:
         self._transport.close()
@@ -212,8 +212,7 @@ class Client:
         }
         # An older scheduler refuses a field that it does not know, even if that is null.
         request["spec"] = {field: value for field, value in request["spec"].items() if value is not None}
-        if any("{index}" in output for output in outputs):  # A scheduler of 0.3.0 refuses this field, and would lose such an output.
-            request.setdefault("first_index", 0)
+        request.setdefault("first_index", 0)  # So a scheduler of 0.3.0 refuses every job, and can misread none.
         with _repeatable(key, "added"):
             uploader.finish(request)
             return self._job("SubmitJob", request, adds=True)
@@ -260,6 +259,24 @@ class Client:
         key = key or token_hex(16)
         with _repeatable(key, "retried"):
             return self._job("RetryJob", {"id": _id(job), "key": key, "memory_bytes": _options.memory("memory", memory)}, adds=True)
+
+    def update(
+        self,
+        job: Job | int,
+        *,
+        priority: int | None = None,
+        deadline: float | timedelta | None = None,
+        finish_by: datetime | time_of_day | timedelta | None = None,
+        clear_finish_by: bool = False,
+    ) -> Job:
+        """Changes what is given of a job that has not ended. A task that is running keeps its own. A deadline of 0 means no limit."""
+        changes = _options.given(
+            priority=priority,
+            deadline=_spec.duration("deadline", deadline),
+            finish_by=_options.finish_by(finish_by),
+            clear_finish_by=clear_finish_by or None,
+        )
+        return self._job("UpdateJob", {"id": _id(job), **changes})
 
     def describe_job(self, job: Job | int) -> JobDescription:
         """Returns a job's spec without its secrets, and what its attempts have used."""
@@ -314,10 +331,8 @@ class Client:
 
     def _next_look(self, job: Job | int, after: float) -> Job:
         """Returns a job after so many seconds, or as soon as it is done."""
-        if after and self._holds_calls:
-            with suppress(InvalidArgument):  # One of 0.3.0 has taken over, in the middle of an upgrade.
-                return self._job("GetJob", {"id": _id(job), "wait": f"{after:.6f}s"})
-        time.sleep(after)
+        if after:
+            return self._job("GetJob", {"id": _id(job), "wait": f"{after:.6f}s"})
         return self.job(job)
 
     def _why(self, job: Job, limit: float | None) -> str:
@@ -422,7 +437,6 @@ class Client:
 
     def _job(self, method: str, request: JSON, *, adds: bool = False) -> Job:
         reply = self._transport.call(_JOBS + method, request, adds=adds)
-        self._holds_calls = "waited" in reply  # A scheduler of 0.3.0 refuses a field that it does not know.
         return job_from(reply["job"], self._stale(reply))
 
     def _pages(self, method: str, request: JSON, field: str, record: Callable[[JSON, str], _T]) -> Iterator[_T]:

@@ -13,7 +13,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from . import _worker
-from ._calls import LEAST_WORKERS, SMALL, Batch, Call, Sizer, outcomes, program, take_batch
+from ._calls import LEAST_WORKERS, SMALL, Batch, Call, Function, Sizer, outcomes, program, take_batch
 from ._client import Client
 from ._errors import CallFailed, Error, NotFound, ResourceExhausted, Unavailable
 from ._records import JSON, Job, Task
@@ -137,7 +137,7 @@ class Dispatcher:
         self._sizer.note(running, running < sum(map(len, self._jobs.values())) or running == self._max_workers)
         return ended
 
-    def _take(self) -> tuple[bytes, list[Batch]]:
+    def _take(self) -> tuple[Function | None, list[Batch]]:
         """Returns the next job's tasks, and the function that they share. A large call is alone, since it may be refused.
 
         So is one that has crashed, since its job has retries.
@@ -150,15 +150,15 @@ class Dispatcher:
             while self._waiting and self._waiting[0].future.cancelled():
                 self._waiting.popleft().start()
             if not self._waiting or unfinished - self._running > wanted // 2:
-                return b"", []
-            first = self._waiting[0].function
-            if not (first.chunksize or first.pace.calls) and time.monotonic() < self._began + _PROBE:
+                return None, []
+            shared, size = self._waiting[0].function, 0
+            if not (shared.chunksize or shared.pace.calls) and time.monotonic() < self._began + _PROBE:
                 room = min(room, LEAST_WORKERS - unfinished)
-            shared, size = first.pickled, 0
+            large = shared.size_beside(None) > SMALL
             while self._waiting and len(batches) < room and size < _JOB_BYTES:
                 batch = take_batch(self._waiting, self._sizer.seconds(self._waiting), shared)
                 alone = batch.size > SMALL or any(call.crashed for call in batch.calls[:1])
-                if batches and batch.calls and (alone or (len(shared) > SMALL and batch.calls[0].function.pickled is not shared)):
+                if batches and batch.calls and (alone or (large and batch.calls[0].function.size_beside(shared))):
                     self._waiting.extendleft(reversed(batch.calls))
                     break
                 if batch.calls:
@@ -168,10 +168,10 @@ class Dispatcher:
 
     def _send(self) -> bool:
         shared, batches = self._take()
-        if not batches:
+        if not (shared and batches):
             return False
         try:
-            setup = pickle.dumps((sys.version_info[:2], self._initializer, shared), 4)
+            setup = pickle.dumps((sys.version_info[:2], self._initializer, shared.definitions, shared.pickled), 4)
             files = {**(self._options.get("files") or {}), _worker.PROGRAM: program(), _worker.SETUP: setup}
             tasks = [TaskInput(files={_worker.CALLS: batch.pickled(shared)}) for batch in batches]
             options = self._options | {"files": files, "tasks": tasks, "outputs": [_worker.RESULTS], "key": secrets.token_hex(16)}
@@ -219,8 +219,8 @@ class Dispatcher:
         if not done:  # Its first call ended the process, with one of the worker's own codes.
             return self._retry_apart(task, calls)
         with self._lock:
-            for call, (_, _, seconds, last) in done:
-                call.function.pace.note(seconds, last)
+            for call, (_, _, seconds) in done:
+                call.function.pace.note(seconds)
             self._waiting.extendleft(reversed(calls[len(done) :]))
             del calls[len(done) :]
         for call, outcome in done:

@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import BrokenExecutor, Future
 from contextlib import ExitStack
-from functools import partial
+from functools import lru_cache, partial
 from types import TracebackType
 from typing import Any, ParamSpec, TypeVar
 
@@ -23,6 +23,8 @@ from ._worker import ById
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
 _OF_A_WHOLE_JOB = {"self", "command", "array", "tasks", "outputs", "checkpoint", "key", "together", "max_running"}
+_MOST_SHARED = 16
+"""Calls share one copy of each of so many recent pickles."""
 _dispatchers: weakref.WeakSet[Dispatcher] = weakref.WeakSet()
 
 
@@ -58,7 +60,7 @@ class Executor(concurrent.futures.Executor):
         self._dispatcher = Dispatcher(client, max_workers or 1000, python, setup, {"name": "executor"} | options)
         _dispatchers.add(self._dispatcher)
         self._paces: defaultdict[object, Pace] = defaultdict(Pace)
-        self._last = b""
+        self._share: Callable[[bytes], bytes] = lru_cache(_MOST_SHARED)(bytes)
         self._closing, self._closed = threading.Lock(), False
 
     def submit(self, fn: Callable[_P, _T], /, *args: _P.args, **kwargs: _P.kwargs) -> Future[_T]:
@@ -82,14 +84,14 @@ class Executor(concurrent.futures.Executor):
             return chunk.map(fn, *iterables, timeout=timeout, **more)
 
     def _function(self, fn: Callable[..., object], chunksize: int | None, definitions: ById, source: object) -> Function:
-        from ._pickles import of_function
+        from ._pickles import of_definitions, of_function
 
-        (pickled, sent), last = of_function(fn, definitions, self._initial), self._last
-        self._last = pickled = last if pickled == last else pickled  # A run of calls shares one copy.
+        pickled, needed = of_function(fn, self._initial)
+        script, sent = of_definitions(needed | definitions, self._initial)
         while isinstance(fn, partial):
             fn = fn.func
         pace = self._paces[getattr(fn, "__code__", None) or getattr(fn, "__qualname__", type(fn))]
-        return Function(pickled, pace, chunksize, source, (sent, self._initial))
+        return Function(self._share(script), self._share(pickled), pace, chunksize, source, (sent, definitions, self._initial))
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         """Takes no more calls. If the wait is interrupted, as by Ctrl-C, the tasks are cancelled."""
@@ -122,8 +124,8 @@ class _Chunk(concurrent.futures.Executor):
         self._definitions: ById = {}
 
     def function(self, needed: ById) -> Function:
-        """Its pickle also has the functions and classes that the arguments need. Classes stay, since they tend to come again."""
-        if self._function is None or not needed.keys() <= self._definitions.keys():
+        """Its definitions include the functions and classes that the arguments need. Classes stay, since they tend to come again."""
+        if self._function is None or not needed.items() <= self._definitions.items():
             definitions = {key: value for key, value in self._definitions.items() if isinstance(value, type)} | needed
             self._function, self._definitions = self._pickle(definitions, self), definitions
         return self._function

@@ -1,6 +1,6 @@
 """Keeps a script's globals and classes one thing, though cloudpickle makes a copy of them for each pickle.
 
-So each travels in one pickle only. The arguments' pickle refers to the function's, and that to the initializer's.
+So each travels in one pickle only. A call's own pickles refer to that of the definitions, and that to the initializer's.
 """
 
 import dataclasses
@@ -8,14 +8,15 @@ import io
 import os
 import sys
 import weakref
+from collections.abc import Hashable
 from enum import Enum
 from functools import partial
-from types import FunctionType
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
 
-from ._worker import FIXED, OF_MODULE, ById, Unpickler, defined
+from ._worker import OF_MODULE, ById, Unpickler, defined
 
 _sent: weakref.WeakSet[type] = weakref.WeakSet()
 """The classes that have gone by value."""
@@ -52,10 +53,10 @@ class _Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         reduced = super().reducer_override(value)
         if reduced is NotImplemented or getattr(value, "__module__", None) == "builtins":
             return reduced
-        self.met[id(value)] = value
         return self.by_value(value, reduced)
 
     def by_value(self, value: type | FunctionType, reduced: Any) -> object:
+        self.met[id(value)] = value
         if isinstance(value, type):
             _sent.add(value)
             if "__slots__" in vars(value) and not issubclass(value, Enum):  # cloudpickle 3 would give its objects a __dict__ instead.
@@ -70,9 +71,18 @@ class _Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         return reduced
 
 
+def _identity(value: type | FunctionType) -> Hashable:
+    """A lambda in a loop is a new object each time, but the same function unless it has variables of its own."""
+    if isinstance(value, type) or vars(value):
+        return id(value)
+    kept = (*(value.__closure__ or ()), *(value.__defaults__ or ()), *(value.__kwdefaults__ or {}).values())
+    return value.__name__, *map(id, (value.__code__, value.__globals__, *kept))
+
+
 class _OfArguments(_Pickler):
     def by_value(self, value: type | FunctionType, reduced: Any) -> object:
-        return defined, (id(value),)
+        self.met[key := _identity(value)] = value
+        return defined, (key,)
 
 
 class _AfterInitializer(_Pickler):
@@ -84,7 +94,11 @@ class _AfterInitializer(_Pickler):
         return id(value) if id(value) in self._initial else None
 
 
-_UNCHANGING = (*FIXED, tuple, frozenset, type)
+class _OfFunction(_OfArguments, _AfterInitializer):
+    pass
+
+
+_UNCHANGING = (str, int, float, bytes, type(None), tuple, frozenset, Enum, type, FunctionType, BuiltinFunctionType, ModuleType)
 
 
 def of_initializer(call: partial[object]) -> tuple[bytes, ById]:
@@ -96,14 +110,20 @@ def of_initializer(call: partial[object]) -> tuple[bytes, ById]:
     return pickler.dumps(dict(pickler.met)), pickler.met
 
 
-def of_function(function: object, definitions: ById, initial: ById) -> tuple[bytes, ById]:
-    """Also returns the code and globals that it takes along."""
+def of_definitions(definitions: ById, initial: ById) -> tuple[bytes, ById]:
+    """Also returns the code and globals that they take along."""
     pickler = _AfterInitializer(initial) if initial else _Pickler()
-    return pickler.dumps((function, definitions)), pickler.met
+    return pickler.dumps(definitions), pickler.met
+
+
+def of_function(function: object, initial: ById) -> tuple[bytes, ById]:
+    """Holds only what each call gets a copy of, such as a method's object. Also returns the definitions that it needs."""
+    pickler = _OfFunction(initial) if initial else _OfArguments()
+    return pickler.dumps(function), pickler.met
 
 
 def of_arguments(arguments: object) -> tuple[bytes, ById]:
-    """Also returns the functions and classes that must go with the function."""
+    """Also returns the definitions that they need."""
     pickler = _OfArguments()
     return pickler.dumps(arguments), pickler.met
 

@@ -23,6 +23,11 @@ class Estimate:
     due: datetime | None
     """The earliest finish_by of this job and of those that wait for it."""
     at_risk: bool
+    window: str = ""
+    """For people: the first of the pool's windows with a lower cap that should hold it up. Empty if none should."""
+    window_from: datetime | None = None
+    """None once that has begun."""
+    window_until: datetime | None = None
 
 
 @dataclass(frozen=True)
@@ -187,13 +192,16 @@ def job_from(m: JSON, stale: str) -> Job:
 
 
 def _estimate_from(m: JSON | None) -> Estimate | None:
-    return None if m is None else Estimate(_time(m.get("finish")), m["lower_bound"], _time(m.get("due")), m["at_risk"])
+    if m is None:
+        return None
+    window = m.get("window", ""), _time(m.get("window_from")), _time(m.get("window_until"))
+    return Estimate(_time(m.get("finish")), m["lower_bound"], _time(m.get("due")), m["at_risk"], *window)
 
 
 def _end_from(m: JSON | None) -> End | None:
     if not m or m["reason"] == "REASON_UNSPECIFIED":
         return None
-    cause = m.get("cause", _NO_CAUSE)  # A scheduler of 0.3.0 gives none.
+    cause = m["cause"]
     return End(_word("REASON_", m["reason"]), m["exit_code"], m["detail"], "" if cause == _NO_CAUSE else _word("CAUSE_", cause))
 
 

@@ -1,18 +1,14 @@
 """What an Executor's task runs: some calls, in order. Its node needs only Python, since this travels in a zip file with cloudpickle."""
 
-import gc
 import io
-import operator
 import os
 import pickle
 import sys
 import time
 import traceback
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from enum import Enum
-from functools import partial
-from types import BuiltinFunctionType, FunctionType, MethodType, ModuleType, SimpleNamespace
+from collections.abc import Callable, Hashable, Sequence
+from functools import cache, partial
+from types import FunctionType
 from typing import Any, NamedTuple
 
 FOLDER = "/tmp/.sublet"
@@ -23,22 +19,19 @@ _ENOUGH_RESULTS = 32 << 20
 RAISED = 75
 """A task's exit code if anything raised. Its node may have caused that, as by a fault of its network, and then has it run again."""
 
-Outcome = tuple[bytes, str, float, bool]
-"""A pickled result or exception; the traceback, if it is the latter; the call's seconds; and whether no other call could follow it."""
+Outcome = tuple[bytes, str, float]
+"""A pickled result or exception; the traceback, if it is the latter; and the call's seconds."""
 
-ById = dict[int, object]
-"""Objects, by their id in the caller."""
+ById = dict[Hashable, object]
+"""Objects, by their identity in the caller."""
 _Shared = Sequence[tuple[dict[str, Any], frozenset[str]]]
 """The globals of each module that goes by value, and the names among them that are the initializer's."""
 OF_MODULE = "__sublet_module__"
 """A name in the globals of a function that goes by value, if they are a module's. It says which."""
-FIXED = (str, int, float, bytes, type(None), Enum, FunctionType, BuiltinFunctionType, ModuleType)
-"""The kinds of value that are not searched for a script's state."""
-_CONTAINERS = (list, tuple, set, deque, SimpleNamespace, MethodType, partial)
 
 
-def defined(key: int) -> object:
-    """Stands for a function or class in a pickle of arguments. _Unpickler has the real one."""
+def defined(key: Hashable) -> object:
+    """Stands for a function or class in a call's own pickles. _Unpickler has the real one."""
     raise NotImplementedError(key)
 
 
@@ -62,7 +55,6 @@ class _Unpickler(Unpickler):
         super().__init__(io.BytesIO(pickled))
         self._modules, self._earlier, self._shared = modules, earlier, shared
         self.classes: list[type] = []
-        self.functions: list[FunctionType] = []
 
     def persistent_load(self, key: int) -> object:
         return self._earlier[key]
@@ -78,7 +70,7 @@ class _Unpickler(Unpickler):
         if module.startswith("cloudpickle.") and name == "_class_setstate":
             return partial(_set_state, found, self.classes)
         if module.startswith("cloudpickle.") and name == "_function_setstate":
-            return partial(_set_function, found, self.functions, self._shared)
+            return partial(_set_function, found, self._shared)
         return found
 
 
@@ -87,11 +79,8 @@ def _set_state(set_state: Callable[[type, object], object], classes: list[type],
     return set_state(made, state)
 
 
-def _set_function(
-    set_state: Callable[[FunctionType, object], object], functions: list[FunctionType], shared: _Shared, made: FunctionType, state: Any
-) -> object:
+def _set_function(set_state: Callable[[FunctionType, object], object], shared: _Shared, made: FunctionType, state: Any) -> object:
     """Leaves the shared globals alone, even for a moment, since a thread of the initializer may be using them."""
-    functions.append(made)
     for names, kept in shared:
         if names is made.__globals__:
             _, slots = state
@@ -99,17 +88,8 @@ def _set_function(
     return set_state(made, state)
 
 
-def _variables(names: Mapping[str, object]) -> list[object]:
-    """Leaves out what Python notes for itself, such as __warningregistry__ and an Enum's _member_map_."""
-    return [value for name, value in list(names.items()) if not (name.startswith("_") and name.endswith("_"))]
-
-
-def _kept_by(function: FunctionType) -> list[object]:
-    return [*_variables(vars(function)), function.__defaults__, function.__kwdefaults__, *gc.get_referents(*function.__closure__ or ())]
-
-
-class _Initialized:
-    """What a task's calls share: the globals, functions and classes of its initializer, as that left them."""
+class _Script:
+    """The caller's functions, classes and globals. A task loads them once and never resets any, so no two can get out of step."""
 
     def __init__(self, initializer: bytes) -> None:
         self._modules: dict[str, dict[str, Any]] = {}
@@ -120,79 +100,42 @@ class _Initialized:
             if passed:
                 self._modules.setdefault("__main__", {"__name__": "__main__"}).update(passed)
             call()
-        self._shared = [(names, frozenset(names)) for names in self._modules.values()]
-        self._shared_classes = unpickler.classes
-        self._classes: list[tuple[type, set[str]]] = []
-        self._functions: list[FunctionType] = []
-        self._call: object = None
-        shared = (*self._objects.values(), *self._globals())
-        self._changeable = {id(value): value for value in self._of_state(shared)}
-        self._given: list[object] = []
+        self._classes = unpickler.classes
+        self._defined = False
 
-    def _globals(self) -> list[object]:
-        return [value for names in self._modules.values() for value in _variables(names)]
+    def define(self, definitions: bytes) -> None:
+        """Adds what the calls need to what the initializer has left. An error in that is each call's."""
+        if not self._defined:
+            shared = [(names, frozenset(names)) for names in self._modules.values()]
+            unpickler = _Unpickler(definitions, self._modules, self._objects, shared)
+            self._objects |= unpickler.load()
+            self._classes += unpickler.classes
+            self._defined = True
 
-    def _is_scripts(self, kind: type) -> bool:
-        return getattr(kind, "__module__", None) in self._modules
-
-    def _of_state(self, values: Iterable[Any]) -> Iterator[Any]:
-        return (v for v in values if not issubclass(type(v), FIXED) and (not issubclass(type(v), type) or self._is_scripts(v)))
-
-    def _copies(self, most: int) -> list[object]:
-        """Lists all that a call was given a copy of, short of the inside of what is shared, or is a library's."""
-        if not self._changeable:
-            return []
-        found = [*self._globals(), self._call, *(made for made, _ in self._classes)]
-        found += (value for function in self._functions for value in _kept_by(function))
-        seen = set(self._changeable)
-        for value in self._of_state(found):  # The list grows meanwhile.
-            if len(found) > most:
-                break
-            if id(value) in seen:
-                continue
-            seen.add(id(value))
-            if issubclass(kind := type(value), dict):
-                found += dict.keys(value)
-                found += dict.values(value)
-            if issubclass(kind, type):
-                found += _variables(vars(value))
-            elif issubclass(kind, _CONTAINERS) or self._is_scripts(kind):
-                found += gc.get_referents(value)
-        return found
-
-    def _state(self, most: int = sys.maxsize) -> list[object]:
-        """Stops soon after so many, since a call may have built more than there is memory to list."""
-        return [*(names.get(name, self) for names, kept in self._shared for name in kept), *self._copies(most)]
-
-    def load(self, function: bytes) -> tuple[Any, ById]:
-        """Makes all else anew, since a call may change it."""
-        for used, attributes in self._classes:  # cloudpickle finds a class again, and sets only the attributes that it brings.
-            for added in vars(used).keys() - attributes:
-                type.__delattr__(used, added)
-        unpickler = _Unpickler(function, dict(self._modules), self._objects, self._shared)
-        self._call, definitions = unpickler.load()
-        self._classes, self._functions = [(made, set(vars(made))) for made in unpickler.classes], unpickler.functions
-        self._given = self._state()
-        return self._call, definitions
-
-    def is_spoilt(self) -> bool:
-        """A change that the next load would undo may go with one to a shared object, which it would keep."""
-        given, self._given, now = self._given, [], self._state(len(self._given))
-        return len(now) != len(given) or not all(map(operator.is_, now, given))
+    def loads(self, pickled: bytes) -> Any:
+        return _Unpickler(pickled, {}, self._objects).load()
 
     def dumps(self, result: object) -> bytes:
         """The caller's own classes go back with no methods, which would take along the globals that they use."""
-        import cloudpickle
-
-        callers = {*map(id, self._shared_classes), *(id(made) for made, _ in self._classes)}
-
-        class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
-            def reducer_override(self, value: object) -> object:
-                reduced = super().reducer_override(value)
-                return reduced[:2] if id(value) in callers and isinstance(reduced, tuple) else reduced
-
-        Pickler(stream := io.BytesIO()).dump(result)
+        _pickler()(stream := io.BytesIO(), set(map(id, self._classes))).dump(result)
         return stream.getvalue()
+
+
+@cache
+def _pickler() -> Callable[[io.BytesIO, set[int]], pickle.Pickler]:
+    """The client imports this module too, and needs no cloudpickle unless it makes an Executor."""
+    import cloudpickle
+
+    class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
+        def __init__(self, stream: io.BytesIO, bare: set[int]) -> None:
+            super().__init__(stream)
+            self._bare = bare
+
+        def reducer_override(self, value: object) -> object:
+            reduced = super().reducer_override(value)
+            return reduced[:2] if id(value) in self._bare and isinstance(reduced, tuple) else reduced
+
+    return Pickler
 
 
 def _failure(error: BaseException, dumps: Callable[[object], bytes]) -> tuple[bytes, str]:
@@ -211,14 +154,13 @@ def main() -> int:
     sys.path[1:1] = [os.getcwd(), sys.argv[1]]
     worker = os.getpid()
     with open(SETUP, "rb") as setup, open(CALLS, "rb") as own:
-        (version, initializer, shared), (seconds, calls) = pickle.load(setup), pickle.load(own)
+        (version, initializer, jobs_definitions, jobs_function), (seconds, definitions, calls) = pickle.load(setup), pickle.load(own)
     with open(RESULTS, "wb") as results:
         try:
             if version != sys.version_info[:2]:
                 raise RuntimeError(f"the caller runs Python {version[0]}.{version[1]}, and the task {sys.version.split()[0]}; set python=")
-            import cloudpickle  # noqa: F401 - If it can't be imported, no call is to blame.
-
-            initialized = _Initialized(initializer)
+            _pickler()  # If cloudpickle can't be imported, no call is to blame.
+            script = _Script(initializer)
         except BaseException:
             if os.getpid() != worker:
                 raise
@@ -232,22 +174,22 @@ def main() -> int:
             results.flush()  # A child that the call forks must have nothing to write again.
             began = time.monotonic()
             try:
-                call, definitions = initialized.load(function or shared)
+                script.define(definitions or jobs_definitions)
+                call = script.loads(function or jobs_function)
                 if function not in imported:  # Its imports are paid once in a task.
                     imported.add(function)
                     began = time.monotonic()
-                args, kwargs = _Unpickler(arguments, {}, definitions).load()
-                value, text = initialized.dumps(call(*args, **kwargs)), ""
+                args, kwargs = script.loads(arguments)
+                value, text = script.dumps(call(*args, **kwargs)), ""
             except BaseException as error:
                 if os.getpid() != worker:
                     raise
-                (value, text), code = _failure(error, initialized.dumps), RAISED
+                (value, text), code = _failure(error, script.dumps), RAISED
             if os.getpid() != worker:
                 return 0
-            spoilt = initialized.is_spoilt()
-            pickle.dump((value, text, time.monotonic() - began, spoilt), results)
+            pickle.dump((value, text, time.monotonic() - began), results)
             until = until or began + seconds
-            if spoilt or time.monotonic() > until or results.tell() > _ENOUGH_RESULTS:
+            if time.monotonic() > until or results.tell() > _ENOUGH_RESULTS:
                 break
     return code
 

@@ -23,7 +23,7 @@ spec:
       {{- include "sublet.pod" . | nindent 6 }}
       serviceAccountName: sublet-agent
       priorityClassName: system-node-critical
-      hostPID: true
+      hostPID: true # The ushers, too, go by the host's thread ids.
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
       securityContext: {runAsUser: 0}

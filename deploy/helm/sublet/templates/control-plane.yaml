@@ -130,6 +130,7 @@ spec:
             - kube
             - tokens
             - --found={{ include "sublet.members" . }}
+            - --max-lease={{ .Values.controlPlane.maxLease | default "30s" }}
             - --pool={{ .Values.pool }}
             - --namespace={{ .Release.Namespace }}
             {{- if .Values.controlPlane.otherClusters }}

@@ -48,7 +48,12 @@ reinvocationPolicy: IfNeeded
 object.status.phase == 'Succeeded' &&
 oldObject.status.?conditions.orValue([]).exists(c, c.type in ['DisruptionTarget', 'sublet.example/Killed'] && c.status == 'True') &&
 (oldObject.status.phase == 'Failed' || !({{ include "sublet.unwarned" . }} || {{ include "sublet.workDone" "oldObject" }} ||
-oldObject.status.conditions.exists(c, c.type == 'sublet.example/Exited')))
+oldObject.status.conditions.exists(c, c.type == 'sublet.example/Exited' || {{ include "sublet.vouchesForEachRun" . }})))
+{{- end }}
+{{- /* The condition c says that the node had seen these very runs end before the deletion. */}}
+{{- define "sublet.vouchesForEachRun" -}}
+c.type == 'sublet.example/RunsEnded' && has(object.status.containerStatuses) &&
+object.status.containerStatuses.all(s, c.?message.orValue('').split(' ').exists(id, s.?containerID.orValue('').endsWith('://' + id)))
 {{- end }}
 {{- /* A success after the kubelet's own eviction or preemption, which deletes nothing. */}}
 {{- define "sublet.endedByKubelet" -}}

@@ -59,7 +59,6 @@ func TestS3KeepsOutputAndCheckpoints(t *testing.T) {
 	keepsChunks(t, s)
 	isNotBlamed(t, s)
 	survivesLateRequests(t, location)
-	repeatsNoSharedDelete(t, location)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
 	if _, err := open(t, location).ReadOutput(t.Context(), link.LogQuery{ID: "a"}); err == nil || errors.Is(err, store.ErrNotStored) {
 		t.Errorf("with the wrong key, a read gives %v", err)
@@ -199,10 +198,17 @@ func keepsCheckpoints(t *testing.T, s *store.Store) {
 	has(false, "after a deletion")
 }
 
+// converted opens a store of a release before 0.5.0, after the step of the upgrade.
+func converted(t *testing.T, dir string) *store.Store {
+	s := open(t, dir)
+	check(t, s.SumCheckpoints(t.Context(), func(string, bool) {}))
+	return s
+}
+
 func TestAStoreOfRelease020Opens(t *testing.T) {
 	dir, restored := t.TempDir(), t.TempDir()
 	check(t, os.CopyFS(dir, os.DirFS("testdata/0.2.0")))
-	s := open(t, dir)
+	s := converted(t, dir)
 	begin(t, s, "task", "b", restored)
 	state, _ := os.ReadFile(filepath.Join(restored, "state"))
 	start, stdout, _ := readAll(t, s, container.Output{})
@@ -219,7 +225,7 @@ func TestTheCheckpointsOfRelease030Open(t *testing.T) {
 	want := append(make([]byte, 12<<10), "end"...)
 	for _, key := range []string{"spelled-out", "compact"} {
 		for _, id := range []container.ID{"from-the-original", "from-the-copy"} {
-			s := open(t, dir)
+			s := converted(t, dir)
 			r := begin(t, s, key, id, t.TempDir())
 			got, unread := os.ReadFile(filepath.Join(r.dir, "deep/latest"))
 			db, lost := os.Stat(filepath.Join(r.dir, "db"))
@@ -232,12 +238,11 @@ func TestTheCheckpointsOfRelease030Open(t *testing.T) {
 	}
 }
 
-// Those of 0.4.0 have no checksum.
 func TestTheCheckpointsOfLaterReleasesOpen(t *testing.T) {
-	for _, release := range []string{"0.4.0", "0.5.0"} {
+	for release, opening := range map[string]func(*testing.T, string) *store.Store{"0.4.0": converted, "0.5.0": open} {
 		dir := t.TempDir()
 		check(t, os.CopyFS(dir, os.DirFS("testdata/"+release)))
-		r := begin(t, open(t, dir), "task", "next", t.TempDir())
+		r := begin(t, opening(t, dir), "task", "next", t.TempDir())
 		if got, err := os.ReadFile(filepath.Join(r.dir, "latest")); r.found != "first" || !bytes.Equal(got, append(make([]byte, 64<<10), "end"...)) {
 			t.Errorf("%s: step %q, and %d bytes: %v", release, r.found, len(got), err)
 		}

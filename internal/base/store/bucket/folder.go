@@ -11,8 +11,6 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
-
-	"sublet.example/sublet/internal/base/store"
 )
 
 // folder gives what it makes to its own group as well, so that brokers can read what agents write.
@@ -35,15 +33,10 @@ const syncEvery = 16 << 20
 
 func (f folder) put(ctx context.Context, name string, r io.Reader, size int64) error {
 	dir := filepath.Dir(f.path(name))
-	drafts := dir
-	if store.IsShared(name) {
-		drafts = f.path(name) + ".drafts"
-		defer os.Remove(drafts) // It stays if another call has a draft there.
-	}
-	if err := f.makeFolder(drafts); err != nil {
+	if err := f.makeFolder(dir); err != nil {
 		return err
 	}
-	draft, err := renameio.NewPendingFile(f.path(name), renameio.WithTempDir(drafts), renameio.WithStaticPermissions(0o640))
+	draft, err := renameio.NewPendingFile(f.path(name), renameio.WithTempDir(dir), renameio.WithStaticPermissions(0o640))
 	if err != nil {
 		return err
 	}

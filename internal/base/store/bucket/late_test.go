@@ -65,18 +65,3 @@ func survivesLateRequests(t *testing.T, location string) {
 		}
 	}
 }
-
-func repeatsNoSharedDelete(t *testing.T, location string) {
-	var deletes atomic.Int64
-	s := through(t, location, func(w http.ResponseWriter, r *http.Request) bool {
-		lost := r.Method == http.MethodDelete && strings.HasSuffix(r.URL.Path, ".busy")
-		if lost {
-			deletes.Add(1)
-			w.WriteHeader(http.StatusGatewayTimeout)
-		}
-		return lost
-	})
-	if err := s.DeleteCheckpoint(t.Context(), "default", "deleted"); err == nil || deletes.Load() != 1 {
-		t.Errorf("the mark was deleted %d times, with no look at whose it was: %v", deletes.Load(), err)
-	}
-}

@@ -28,22 +28,13 @@ const (
 // fromTheStore reports whether an error came as S3's XML, and was not made up by the client from a status.
 func fromTheStore(reply minio.ErrorResponse) bool { return reply.XMLName.Local != "" }
 
-// patienceIfThrottled is for a request that may be repeated only if the store has said that it did not carry it out.
-func patienceIfThrottled(err error) time.Duration {
-	reply := minio.ToErrorResponse(err)
-	if reply.StatusCode == http.StatusTooManyRequests || strings.HasPrefix(reply.Code, "SlowDown") || strings.Contains(reply.Code, "Throttl") {
-		return throttlePatience
-	}
-	return 0
-}
-
 // patienceFor returns how long a request that fails so is worth repeating.
 func patienceFor(err error) time.Duration {
 	reply := minio.ToErrorResponse(err)
 	_, broken := errors.AsType[*url.Error](err)
 	dial, _ := errors.AsType[*net.OpError](err)
 	switch {
-	case patienceIfThrottled(err) > 0:
+	case reply.StatusCode == http.StatusTooManyRequests, strings.HasPrefix(reply.Code, "SlowDown"), strings.Contains(reply.Code, "Throttl"):
 		return throttlePatience
 	case reply.StatusCode >= http.StatusInternalServerError && reply.StatusCode != http.StatusNotImplemented,
 		reply.Code == minio.InternalError, // CompleteMultipartUpload sends it under a 200.
@@ -57,10 +48,6 @@ func patienceFor(err error) time.Duration {
 // insist repeats one request. Each failure counts as a move, so that the watch lets it report that failure. Of a caller's time
 // until its deadline it takes only a tenth, as that caller has something else to try: a broker then asks the container's node.
 func insist(ctx context.Context, request func() error) error {
-	return insistFor(ctx, patienceFor, request)
-}
-
-func insistFor(ctx context.Context, patience func(error) time.Duration, request func() error) error {
 	most := throttlePatience
 	if deadline, hurried := ctx.Deadline(); hurried {
 		most = time.Until(deadline) / 10
@@ -75,7 +62,7 @@ func insistFor(ctx context.Context, patience func(error) time.Duration, request 
 		if failingSince.IsZero() {
 			failingSince = time.Now()
 		}
-		if now := patience(err); now != allowed {
+		if now := patienceFor(err); now != allowed {
 			allowed, alikeSince = now, time.Now()
 		}
 		moved(ctx)

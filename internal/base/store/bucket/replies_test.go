@@ -190,7 +190,8 @@ func TestNoStrayReplyOfAProxyLosesACheckpoint(t *testing.T) {
 				old, err := os.ReadFile("testdata/0.2.0/v1/checkpoints/task.tar")
 				must(t, err)
 				server.objects["v1/checkpoints/task.tar"], server.objects["v1/id"] = old, []byte("id")
-				requests := 0
+				s, requests := store.New(b), 0
+				must(t, s.SumCheckpoints(t.Context(), func(string, bool) {}))
 				server.front = func(*http.Request) *http.Response {
 					server.mu.Lock()
 					defer server.mu.Unlock()
@@ -199,7 +200,6 @@ func TestNoStrayReplyOfAProxyLosesACheckpoint(t *testing.T) {
 					}
 					return nil
 				}
-				s := store.New(b)
 				counts := []int{countAttempt(t, s, "a"), countAttempt(t, s, "b"), countAttempt(t, s, "c")}
 				keptOld := slices.ContainsFunc(slices.Collect(maps.Values(server.objects)), func(o []byte) bool { return bytes.Contains(o, []byte("step-7")) })
 				if reached = requests > at; !slices.Equal(counts, []int{1, 2, 3}) || !keptOld || string(server.objects["v1/id"]) != "id" {

@@ -20,12 +20,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/internal/base/egress"
-	"sublet.example/sublet/internal/base/store"
 )
 
 type s3 struct {
 	client         *minio.Core
-	once           *minio.Core // It repeats no request.
 	bucket, prefix string
 	keys           *credentials.Credentials
 }
@@ -73,14 +71,10 @@ func openS3(u *url.URL, transport http.RoundTripper) (*s3, error) {
 	default:
 		return nil, errors.New("credentials must be role, or be left out")
 	}
-	connect := func(tries int) (*minio.Core, error) {
-		return minio.NewCore(endpoint.Host, &minio.Options{
-			Creds: keys, Secure: endpoint.Scheme == "https", Region: query.Get("region"), Transport: replies{transport}, MaxRetries: tries,
-		})
-	}
-	client, unmade := connect(quickTries)
-	once, err := connect(1)
-	return &s3{client: client, once: once, bucket: u.Host, prefix: strings.Trim(u.Path, "/"), keys: keys}, cmp.Or(unmade, err)
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: keys, Secure: endpoint.Scheme == "https", Region: query.Get("region"), Transport: replies{transport}, MaxRetries: quickTries,
+	})
+	return &s3{client: client, bucket: u.Host, prefix: strings.Trim(u.Path, "/"), keys: keys}, err
 }
 
 // role asks for keys with a client of its own. It would otherwise use the bucket's, which takes only replies in S3's form.
@@ -217,17 +211,13 @@ func (s *s3) get(ctx context.Context, name string, offset, length int64) (io.Rea
 // delete takes what S3 servers send for success: Amazon 204, some 200, and Google 404 if the object is missing.
 // A proxy's 404 passes too. That can only leave garbage, which the deletion of a checkpoint looks for afterwards.
 func (s *s3) delete(ctx context.Context, name string) error {
-	remove := func(client *minio.Core) error {
-		err := client.RemoveObject(ctx, s.bucket, s.key(name), minio.RemoveObjectOptions{})
+	return s.explain(insist(ctx, func() error {
+		err := s.client.RemoveObject(ctx, s.bucket, s.key(name), minio.RemoveObjectOptions{})
 		if reply := minio.ToErrorResponse(err); reply.Code == minio.NoSuchKey || reply.StatusCode/100 == http.StatusOK/100 && !fromTheStore(reply) {
 			return nil
 		}
 		return err
-	}
-	if store.IsShared(name) { // If only the answer was lost, a second request would remove what has been put there since.
-		return s.explain(insistFor(ctx, patienceIfThrottled, func() error { return remove(s.once) }))
-	}
-	return s.explain(insist(ctx, func() error { return remove(s.client) }))
+	}))
 }
 
 func (s *s3) list(ctx context.Context, dir string) ([]string, error) {

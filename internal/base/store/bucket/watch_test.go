@@ -108,14 +108,3 @@ func TestLargeUploadsWaitInLineOnlyWhileTheStoreMoves(t *testing.T) {
 		})
 	}
 }
-
-// An attempt of 0.3.0 removes those drafts when it saves, or deletes the checkpoint.
-func TestAWriteOfASharedObjectFailsOnceItsDraftsHaveBeenRemoved(t *testing.T) {
-	const name = "v1/checkpoints/task.tar"
-	f := folder(t.TempDir())
-	overtaken := io.TeeReader(strings.NewReader("late"), progress(func() { _ = os.RemoveAll(f.path(name) + ".drafts") }))
-	err := f.put(t.Context(), name, overtaken, 4)
-	if _, missing := os.Stat(f.path(name)); err == nil || missing == nil {
-		t.Errorf("it gave %v, and its file %v", err, missing)
-	}
-}

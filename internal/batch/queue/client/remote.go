@@ -13,6 +13,8 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"connectrpc.com/connect"
+
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/api/ticket"
 	"sublet.example/sublet/client"
@@ -57,10 +59,11 @@ func NewRemote(addresses []string, config *tls.Config) *Remote {
 	r.Logs.Patience, r.Inputs.Patience, r.Execs.Patience = r.Patience/2, r.Patience, r.Patience
 	h := client.HTTPClient(config, nil)
 	for _, address := range addresses {
+		options := connect.WithClientOptions(ticket.Option(), refuseOld(schedulerv1connect.NewDataServiceClient(h, "https://"+address)))
 		r.Clients = append(r.Clients, API{
-			schedulerv1connect.NewQueueServiceClient(h, "https://"+address, ticket.Option()),
-			schedulerv1connect.NewJobServiceClient(h, "https://"+address, ticket.Option()),
-			schedulerv1connect.NewDataServiceClient(h, "https://"+address, ticket.Option()),
+			schedulerv1connect.NewQueueServiceClient(h, "https://"+address, options),
+			schedulerv1connect.NewJobServiceClient(h, "https://"+address, options),
+			schedulerv1connect.NewDataServiceClient(h, "https://"+address, options),
 		})
 		r.Logs.Clients = append(r.Logs.Clients, subletv1connect.NewSchedulerServiceClient(h, "https://"+address))
 		r.Execs.Clients = append(r.Execs.Clients, subletv1connect.NewExecServiceClient(h, "https://"+address))

@@ -100,8 +100,10 @@ func (s dataService) changeSecret(ctx context.Context, named, name string, value
 	if err != nil {
 		return false, err
 	}
-	if older := t.voterOf030(); older != "" { // It would store the change without the secret.
-		return false, fmt.Errorf("a secret %w: upgrade %s first", errNeedsUpgrade, older)
+	if len(value) > 0 {
+		if err := t.awaitKey(ctx); err != nil {
+			return false, err
+		}
 	}
 	row := &pb.SecretRow{Value: value, Secret: &pb.Secret{Team: team, Name: name, SetBy: OwnerOf(callerOf(ctx)), SetAt: timestamppb.Now()}}
 	var refusal error
@@ -122,9 +124,6 @@ func (s dataService) ListSecrets(ctx context.Context, m *pb.ListSecretsRequest) 
 func (t *term) checkNeeds(ctx context.Context, owner string, needs queue.Needs) error {
 	if !needs.Any() {
 		return nil
-	}
-	if older := t.voterOf030(); older != "" {
-		return fmt.Errorf("a secret, a folder, a glob or a large file %w: upgrade %s first", errNeedsUpgrade, older)
 	}
 	if needs.Clash != "" {
 		return &apipb.FieldError{Field: "secrets", Problem: "env sets " + needs.Clash + " too"}

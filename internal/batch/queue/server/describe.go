@@ -44,6 +44,7 @@ func (s *Scheduler) DescribeJob(ctx context.Context, who pki.Identity, m *pb.Des
 	if err != nil {
 		return nil, err
 	}
+	queue.ShowTerms(reply.GetSpec(), job)
 	reply.Tasks, err = s.histories(ctx, tasks...)
 	return reply, err
 }
@@ -75,6 +76,7 @@ func (s *Scheduler) DescribeTask(ctx context.Context, who pki.Identity, id queue
 	}
 	if task.Job.Listed {
 		reply.Job, err = s.GetJob(ctx, who, task.Job.ID)
+		queue.ShowTerms(spec, reply.GetJob())
 	}
 	return reply, err
 }

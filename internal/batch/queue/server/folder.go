@@ -30,7 +30,9 @@ const (
 	// mismatchedFile says that the database was found to be ahead of the log.
 	mismatchedFile = "mismatched"
 	// copiedFile has the number of the last change that the database may have without the log.
-	copiedFile    = "copied"
+	copiedFile = "copied"
+	// purgedFile has the number of the change that brought the secrets' key, once the folder holds no value from before that.
+	purgedFile    = "purged"
 	scratchSuffix = ".tmp"
 )
 
@@ -46,7 +48,7 @@ func (o *Options) damaged(cause error) error {
 	if err := raftlog.Unusable(o.Dir, cause); err != nil {
 		return err
 	}
-	if errors.Is(cause, store.ErrFormat) {
+	if errors.Is(cause, store.ErrFormat) || errors.Is(cause, store.ErrKeyMissing) {
 		return fmt.Errorf("%s: %w", o.Dir, cause)
 	}
 	if cause = raftlog.WithoutAdvice(cause); !errors.Is(cause, store.ErrDamaged) {
@@ -63,6 +65,20 @@ func (o *Options) checkPool(head *pb.Head) error {
 		return fmt.Errorf("the queue in %s belongs to pool %s, not %s: give each pool a --data folder of its own", o.Dir, pool, o.Client.Pool)
 	}
 	return nil
+}
+
+func (o *Options) openStore() (*store.Store, error) {
+	s, err := store.Open(o.files, o.path(databaseFolder), o.Logger)
+	if err != nil {
+		return nil, err
+	}
+	if !o.isPurged(s.Head()) {
+		err = os.RemoveAll(o.path(purgedFile)) // It is of another database, as when a backup is written over the folder.
+	}
+	if err := errors.Join(err, s.UseKeys(o.SecretsKeys)); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
 }
 
 // lockFolder keeps other schedulers out of a folder until the file is closed.
@@ -105,7 +121,7 @@ func (r *replica) open() error {
 	if hasLegacy(o) {
 		return fmt.Errorf("%s holds a queue of release 0.1.0: run 'sublet convert-queue --data %[1]s --pool %s' once, and then start the scheduler", o.Dir, o.Client.Pool)
 	}
-	s, err := store.Open(o.files, o.path(databaseFolder), o.Logger)
+	s, err := o.openStore()
 	if err != nil {
 		return o.damaged(err)
 	}
@@ -119,6 +135,12 @@ func (r *replica) open() error {
 		if err := o.noteCopied(s.Head()); err != nil {
 			return err
 		}
+	}
+	if s.Head().GetQueue() != "" {
+		r.origin.noteQueue(o.path(originFile))
+	}
+	if err := r.origin.check(o.path(originFile)); err != nil {
+		return err
 	}
 	switch {
 	case exists(o.path(foundingFile)):

@@ -27,7 +27,7 @@ func (r *replica) MoveTo(aside string) error {
 	if err := errors.Join(r.swap(nil), os.Rename(dir, filepath.Join(aside, databaseFolder)), durable.Sync(aside), durable.Sync(o.Dir)); err != nil {
 		return err
 	}
-	s, err := store.Open(o.files, dir, o.Logger)
+	s, err := o.openStore()
 	if err != nil {
 		return err
 	}

@@ -161,7 +161,7 @@ func (s jobService) ExplainTask(ctx context.Context, m *pb.ExplainTaskRequest) (
 func (s jobService) GetUsage(ctx context.Context, m *pb.GetUsageRequest) (*pb.GetUsageResponse, error) {
 	reply, err := s.scheduler.Usage(ctx, callerOf(ctx), m)
 	if err == nil {
-		reply.Stale = s.scheduler.stale()
+		reply.Stale, reply.Pool = s.scheduler.stale(), s.scheduler.options.Client.Pool
 	}
 	return reply, coded(err)
 }

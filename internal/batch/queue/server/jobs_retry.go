@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"sublet.example/sublet/client/session"
@@ -36,9 +35,6 @@ func (s *Scheduler) RetryJob(ctx context.Context, who pki.Identity, m *pb.RetryJ
 	t, err := s.leading()
 	if err != nil {
 		return nil, err
-	}
-	if name := s.voterOf030(); name != "" {
-		return nil, fmt.Errorf("a retry %w: upgrade %s first", errNeedsUpgrade, name)
 	}
 	if err := t.await(ctx, t.marked); err != nil { // A retry erases the time by which those tasks are known.
 		return nil, err

@@ -2,7 +2,6 @@ package server
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,17 +15,6 @@ import (
 	"sublet.example/sublet/internal/pki/pkitest"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
-
-func TestBesideAnOlderReplicaAnOptionIsRefusedAndAPlainJobCannotBeRetriedLater(t *testing.T) {
-	m, row := queuetest.ArrayOf(2), &pb.JobRow{KeepsSpecs: true}
-	if err := suitOlderReplica(m, row, "s2"); err != nil || row.GetKeepsSpecs() {
-		t.Errorf("%v, with %v", err, row)
-	}
-	m.MaxRunning = 1
-	if err := coded(suitOlderReplica(m, row, "s2")); connect.CodeOf(err) != connect.CodeFailedPrecondition || !strings.Contains(err.Error(), "max_running") {
-		t.Error(err)
-	}
-}
 
 func TestARetryRevivesOnlyItsCallersJobsAndNoneThatWasCancelledForGood(t *testing.T) {
 	ca, ctx := pkitest.New(t), t.Context()

@@ -13,8 +13,6 @@ import (
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
-var errNeedsUpgrade = errors.New("needs every scheduler to be of 0.4.0")
-
 // SubmitJob adds a listed job, and returns it once it is stored. After ErrStandby or the end of ctx it may have been added.
 func (s *Scheduler) SubmitJob(ctx context.Context, who pki.Identity, m *pb.SubmitJobRequest) (*pb.Job, error) {
 	t, err := s.leading()
@@ -30,14 +28,8 @@ func (s *Scheduler) SubmitJob(ctx context.Context, who pki.Identity, m *pb.Submi
 	if err != nil {
 		return nil, err
 	}
-	if err := checkReplicasHeed(j.Spec(), s.voterOf030); err != nil {
-		return nil, err
-	}
 	row, err := j.Row(OwnerOf(who))
 	if err != nil {
-		return nil, err
-	}
-	if err := suitOlderReplica(m, row, s.voterOf030()); err != nil {
 		return nil, err
 	}
 	release, err := t.keys.claim(ctx, []queue.Submission{{Key: m.GetKey(), Scope: row.GetKey().GetScope()}})
@@ -54,18 +46,6 @@ func (s *Scheduler) SubmitJob(ctx context.Context, who pki.Identity, m *pb.Submi
 			return nil, err
 		}
 	}
-}
-
-// suitOlderReplica refuses what a replica of 0.3.0 would ignore if it took the lead. The name is empty if there is none.
-func suitOlderReplica(m *pb.SubmitJobRequest, row *pb.JobRow, name string) error {
-	if name == "" {
-		return nil
-	}
-	if field := queue.NewerField(m); field != "" {
-		return fmt.Errorf("%s %w: upgrade %s first", field, errNeedsUpgrade, name)
-	}
-	row.KeepsSpecs = false // That replica deletes them at the job's end.
-	return nil
 }
 
 // addJob gives the Core a job, unless its key names one. Even a refusal waits for a save, since only a leader's counts.

@@ -72,11 +72,8 @@ func (l *liveUsage) ask(ctx context.Context, node string) *v1.ListLiveUsageRespo
 // fillFrom takes one node's answer, or nil, and reports whether that had all of some attempts.
 func fillFrom(reply *v1.ListLiveUsageResponse, attempts []*pb.Attempt) (whole bool) {
 	problem := "its node does not list it: it has only just started or ended"
-	switch {
-	case reply == nil:
+	if reply == nil {
 		problem = "its node could not be asked within a second"
-	case reply.GetTooOld():
-		problem = "its node's agent is of 0.3.0, which does not say"
 	}
 	byID := map[string]*v1.LiveUsage{}
 	for _, usage := range reply.GetContainers() {

@@ -27,14 +27,14 @@ type origin struct {
 	reached atomic.Uint64 // The change in the file.
 }
 
-// check acts only the first time.
+// check is for a start.
 func (o *origin) check(path string) error {
-	if o.checked {
-		return nil
-	}
 	o.checked = true
 	return o.renew(path, 0)
 }
+
+// noteQueue comes before check, if the folder has a queue. Every start since 0.5.0 has made the file, so without that it is an older backup.
+func (o *origin) noteQueue(path string) { o.copied.Store(!exists(path)) }
 
 // leave is for a stop, after some change.
 func (o *origin) leave(path string, change uint64) {
@@ -46,7 +46,10 @@ func (o *origin) leave(path string, change uint64) {
 // renew makes a new file, unless the present one is a copy.
 func (o *origin) renew(path string, change uint64) error {
 	written, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case o.copied.Load():
+		return nil
+	case errors.Is(err, fs.ErrNotExist):
 		return o.settle(path, change)
 	}
 	actual, unknown := identityOf(path)

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"testing"
 
+	"sublet.example/sublet/api/ticket"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	"sublet.example/sublet/internal/pki"
@@ -77,7 +78,7 @@ func TestABackupThatLacksOnlyASecretsChangeRaisesTheAlarm(t *testing.T) {
 	s, path := alone(t, ca, dir, false), dir+"/"+originFile
 	h := client.HTTPClient(ca.Credentials(pki.Submitter, "ads").ClientTLSFor(pki.Scheduler), nil)
 	defer h.CloseIdleConnections()
-	secrets := rpc.NewDataServiceClient(h, "https://"+s.address)
+	secrets := rpc.NewDataServiceClient(h, "https://"+s.address, ticket.Option())
 	must(secrets.SetSecret(t.Context(), &pb.SetSecretRequest{Name: "token", Value: []byte("old")}))
 	backup := must(os.ReadFile(path))
 	must(secrets.SetSecret(t.Context(), &pb.SetSecretRequest{Name: "token", Value: []byte("new")}))
@@ -91,7 +92,7 @@ func TestABackupThatLacksOnlyASecretsChangeRaisesTheAlarm(t *testing.T) {
 
 func TestABackupOfTheLastReleaseThatIsWrittenOverItsFolderRaisesTheAlarm(t *testing.T) {
 	const backup = "testdata/0.4.0-abandoned"
-	ca, dir := pkitest.New(t), copyOf(t, backup)
+	ca, dir := pkitest.New(t), inUse(t, backup)
 	alarmed := func() bool {
 		s := alone(t, ca, dir, false)
 		defer s.stop()

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"sublet.example/sublet/internal/base/knownbug"
+	"sublet.example/sublet/internal/batch/queue"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	"sublet.example/sublet/internal/pki/pkitest"
 )
@@ -39,7 +39,15 @@ func snapshotDisk(t *testing.T, dir string) (putBack func()) {
 	}
 }
 
-func TestADiskThatIsPutBackRaisesTheAlarmThoughNoBrokerKnewOfWhatItLacks(t *testing.T) {
+// inUse is copyOf for a sample from before 0.5.0, with the file that it would have had that release run it.
+func inUse(t *testing.T, sample string) string {
+	dir := copyOf(t, sample)
+	must(0, new(origin).settle(filepath.Join(dir, originFile), 0))
+	return dir
+}
+
+// Nothing can show what such a queue lacks: the disk is that of a scheduler which lost power.
+func TestADiskThatIsPutBackKeepsItsTasksAndGivesNoLostIDAgain(t *testing.T) {
 	ca, dir := pkitest.New(t), t.TempDir()
 	s := alone(t, ca, dir, false)
 	kept := s.add("", queuetest.JobSpec()(0))
@@ -52,12 +60,22 @@ func TestADiskThatIsPutBackRaisesTheAlarmThoughNoBrokerKnewOfWhatItLacks(t *test
 
 	s = alone(t, ca, dir, false)
 	must(s.Get(t.Context(), anyone, kept))
-	if task, err := s.Get(t.Context(), anyone, lost); err == nil {
-		t.Fatalf("the disk was not put back: it has %+v", task)
+	next := s.add("", queuetest.JobSpec()(2))
+	if task, err := s.Get(t.Context(), anyone, lost); !errors.Is(err, queue.ErrNotFound) || next <= lost {
+		t.Errorf("the lost task %d is %+v (%v), and the next is %d", lost, task, err, next)
 	}
-	var broken error
-	if s.add("", queuetest.JobSpec()(2)); !s.raisesAlarm() {
-		broken = errors.New("a task is gone, with no alarm")
+}
+
+func TestABackupFromBeforeOriginsInAnEmptiedFolderRaisesTheAlarm(t *testing.T) {
+	ca, dir := pkitest.New(t), copyOf(t, "testdata/0.4.0-abandoned")
+	early := must(New(loneOptions(ca, dir))) // A start that stores nothing must not use the alarm up.
+	must(0, early.close())
+	s := alone(t, ca, dir, false)
+	if s.add("", queuetest.JobSpec()(0)); !s.raisesAlarm() {
+		t.Error("there is no alarm")
 	}
-	knownbug.Shows(t, "queue-disk-put-back-unseen", "with no alarm", broken)
+	s.stop()
+	if s := alone(t, ca, dir, false); s.replica.origin.doubts(s.replica.head.Load().GetSequence()) {
+		t.Error("it counts as restored at every start")
+	}
 }

@@ -87,9 +87,13 @@ func (r *replica) Apply(term uint64, data []byte) (any, error) {
 		if err != nil {
 			return nil, err
 		}
+		secrets, err := r.store.OpenSecrets(e.GetChange().GetSecrets())
+		if err != nil {
+			return nil, err
+		}
+		r.warm.ReplaySecrets(secrets...)
 		r.warm.ReplayTeams(e.GetChange().GetTeams())
 		r.warm.ReplayRecentUse(e.GetChange().GetRecentUse())
-		r.warm.ReplaySecrets(e.GetChange().GetSecrets()...)
 		r.warm.ReplayJobs(e.GetChange().GetJobs()...)
 		r.warm.Replay(mark, tasks...)
 		gctune.Limit(r.warm.MemoryLimit())
@@ -132,7 +136,7 @@ func (r *replica) Restore(from io.Reader) error {
 	least := new(pb.Head)
 	data, err := io.ReadAll(from)
 	if err == nil {
-		err = errors.Join(proto.Unmarshal(data, least), store.CheckFormat(least), r.options.checkPool(least), r.origin.check(r.options.path(originFile)))
+		err = errors.Join(proto.Unmarshal(data, least), store.CheckFormat(least), r.options.checkPool(least))
 	}
 	if err != nil {
 		return err
@@ -162,7 +166,7 @@ func (r *replica) replace(least *pb.Head) error {
 	r.warm = nil
 	r.loaded.Store(false)
 	dir := r.options.path(databaseFolder)
-	if err := errors.Join(r.swap(nil), discard(dir), os.RemoveAll(r.options.path(copiedFile))); err != nil {
+	if err := errors.Join(r.swap(nil), os.RemoveAll(r.options.path(purgedFile)), discard(dir), os.RemoveAll(r.options.path(copiedFile))); err != nil {
 		return err
 	}
 	if least.GetSequence() > 0 {
@@ -170,7 +174,7 @@ func (r *replica) replace(least *pb.Head) error {
 			return err
 		}
 	}
-	s, err := store.Open(r.options.files, dir, r.options.Logger)
+	s, err := r.options.openStore()
 	if err != nil {
 		return err
 	}

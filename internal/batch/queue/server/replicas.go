@@ -28,6 +28,6 @@ func (s *Scheduler) logOptions() raftlog.Options {
 	return raftlog.Options{
 		Name: o.Name, Zone: o.Zone, Dir: o.path(logFolder), Members: o.Replicas, Credentials: o.Credentials, Role: pki.Scheduler, Dial: o.DialPeer,
 		Logger: o.Logger, MaxAppend: maxProposals / 2, BeforeSync: o.beforeSync, KeepForJoiner: s.keepForCopy, Moves: &s.moves, Readiness: s.readiness,
-		AddsMembers: !o.alone(), Reads: reads050, Database: s.replica,
+		AddsMembers: !o.alone(), Reads: reads060, LeastReads: reads040, KeyID: string(o.SecretsKeys.First()), Database: s.replica,
 	}
 }

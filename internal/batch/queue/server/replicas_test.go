@@ -21,6 +21,7 @@ import (
 	"sublet.example/sublet/internal/batch/queue"
 	queueclient "sublet.example/sublet/internal/batch/queue/client"
 	"sublet.example/sublet/internal/batch/queue/server"
+	"sublet.example/sublet/internal/batch/queue/store"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/lab/kit/reserve"
@@ -39,6 +40,7 @@ type trio struct {
 	// Each replica's way to the other two, and to the brokers.
 	toPeers, toBrokers []netfault.Gate
 	remote             *queueclient.Remote
+	keys               []store.Keyring
 	beforeSync         func(replica int)
 	split              atomic.Bool // The last two can make no new connection to each other.
 }
@@ -55,6 +57,7 @@ func newTrio(t *testing.T) *trio { return newReplicas(t, 3) }
 func newReplicas(t *testing.T, n int) *trio {
 	r := &trio{Cluster: benchtest.Start(t, benchtest.Options{Nodes: 2}), t: t, witness: newWitness(), beforeSync: func(int) {}}
 	r.dirs, r.all, r.toPeers, r.toBrokers = make([]string, n), make([]running, n), make([]netfault.Gate, n), make([]netfault.Gate, n)
+	r.keys = make([]store.Keyring, n)
 	var addresses []string
 	for i := range r.dirs {
 		address, err := reserve.Address()
@@ -71,7 +74,7 @@ func (r *trio) start(which ...int) {
 		listener, err := net.Listen("tcp", r.peers[i].Address)
 		check(r.t, err)
 		r.all[i] = startWith(r.t, r.Cluster, server.Options{
-			Dir: r.dirs[i], Name: r.peers[i].Name, Replicas: r.peers, Observer: r.witness, Client: client.Options{Dial: r.toBrokers[i].Dial},
+			Dir: r.dirs[i], SecretsKeys: r.keys[i], Name: r.peers[i].Name, Replicas: r.peers, Observer: r.witness, Client: client.Options{Dial: r.toBrokers[i].Dial},
 			Listener: r.toPeers[i].Listener(listener), DialPeer: r.dialPeer(i), Credentials: r.CA.Credentials(pki.Scheduler, r.peers[i].Name, "default"),
 		}.WithBeforeSync(func() { r.beforeSync(i) }))
 	}

@@ -40,7 +40,7 @@ func TestAQueueOfTheThirdReleaseOpensWhole(t *testing.T) {
 		s.stop()
 		must(0, errors.Join(os.RemoveAll(sample), os.CopyFS(sample, os.DirFS(dir))))
 	}
-	s := alone(t, ca, copyOf(t, sample), false)
+	s := alone(t, ca, inUse(t, sample), false)
 	id := queue.TaskID(must(s.ListJobs(t.Context(), anyone, new(pb.ListJobsRequest))).GetJobs()[0].GetId())
 	spec := must(s.replica.store.Specs(queue.Recipe{Task: id, Job: id, HasPart: true}))[0]
 	s.withCore(func(now mono.Time, c *queue.Core) {

@@ -57,6 +57,7 @@ type Options struct {
 	Credentials *pki.Credentials // For the API.
 	Store       chunks.Opener    // Optional: the cluster's store, for large inputs.
 	InputQuota  grant.Bytes      // Optional: how much each team may have there.
+	SecretsKeys store.Keyring    // Optional, until the queue has a key. Without one, no secret can be set.
 	Observer    queue.Observer   // Optional. Its methods must not call the Scheduler.
 	Logger      *slog.Logger     // Optional.
 
@@ -200,6 +201,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 			return nil
 		}
 	})
+	g.Go(func() error { s.keepPurged(running); return nil })
 	if s.options.Listener != nil {
 		g.Go(func() error { return s.serve(running) })
 		g.Go(func() error { s.followRevoked(running); return nil })

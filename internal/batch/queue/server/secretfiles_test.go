@@ -4,15 +4,12 @@ import (
 	"archive/tar"
 	"bytes"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
 	"testing"
 	"testing/fstest"
 
+	"sublet.example/sublet/api/ticket"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/batch/queue/queuetest"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
@@ -28,21 +25,8 @@ func aloneWithToken(t *testing.T, dir string) (lone, *pki.Credentials) {
 	s, submitter := alone(t, ca, dir, false), ca.Credentials(pki.Submitter, "ads")
 	h := client.HTTPClient(submitter.ClientTLSFor(pki.Scheduler), nil)
 	defer h.CloseIdleConnections()
-	must(rpc.NewDataServiceClient(h, "https://"+s.address).SetSecret(t.Context(), &pb.SetSecretRequest{Name: "token", Value: []byte(tokenValue)}))
+	must(rpc.NewDataServiceClient(h, "https://"+s.address, ticket.Option()).SetSecret(t.Context(), &pb.SetSecretRequest{Name: "token", Value: []byte(tokenValue)}))
 	return s, submitter
-}
-
-func TestASecretCannotBeReadFromTheSchedulersFolder(t *testing.T) {
-	dir := t.TempDir()
-	s, _ := aloneWithToken(t, dir)
-	s.stop()
-	folder := os.DirFS(dir)
-	knownbug.Shows(t, "secrets-rest-unencrypted", "has its value", fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() && bytes.Contains(must(fs.ReadFile(folder, name)), []byte(tokenValue)) {
-			return fmt.Errorf("%s has its value", name)
-		}
-		return err
-	}))
 }
 
 func TestASecretsFileInThePlaceOfAFileOfAnInputFolderIsRefused(t *testing.T) {

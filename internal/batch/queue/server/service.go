@@ -107,7 +107,7 @@ func (s *Scheduler) authorize(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		peer, err := pki.Peer(r.TLS)
 		if err == nil && s.allows(peer, r.URL.Path) {
-			allowances[peer.Role].serve(next, w, r.WithContext(context.WithValue(r.Context(), callerKey{}, peer)))
+			allowances[peer.Role].serve(peer.Name, next, w, r.WithContext(context.WithValue(r.Context(), callerKey{}, peer)))
 			return
 		}
 		err = cmp.Or(err, fmt.Errorf("%v may not make this call in pool %s", peer, s.options.Client.Pool))
@@ -215,7 +215,7 @@ func coded(err error) error {
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	case errors.Is(err, queue.ErrKeyTaken), errors.Is(err, queue.ErrJobKeyTaken):
 		return connect.NewError(connect.CodeAlreadyExists, err)
-	case errors.Is(err, ErrNoClock), errors.Is(err, errOlderReplica), errors.Is(err, errNeedsUpgrade), errors.Is(err, queue.ErrNoRetry):
+	case errors.Is(err, ErrNoClock), errors.Is(err, queue.ErrNoRetry), errors.Is(err, queue.ErrNoUpdate):
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, queue.ErrNotAllowed):
 		return connect.NewError(connect.CodePermissionDenied, err)

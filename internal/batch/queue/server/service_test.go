@@ -35,7 +35,7 @@ import (
 func loneOptions(ca pkitest.CA, dir string) Options {
 	credentials := ca.Credentials(pki.Scheduler, "scheduler", "p")
 	return Options{
-		Dir: dir, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
+		Dir: dir, SecretsKeys: Keys("1"), Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
 		Client: client.Options{
 			Pool: "p", Brokers: []string{"none:1"}, TLS: credentials.ClientTLS(),
 			Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no brokers") },
@@ -53,7 +53,13 @@ type lone struct {
 func alone(tb testing.TB, ca pkitest.CA, dir string, standby bool, adjust ...func(*Scheduler)) lone {
 	tb.Helper()
 	o := loneOptions(ca, dir)
-	o.Listener, o.Client.Standby = must(net.Listen("tcp", "127.0.0.1:0")), standby
+	o.Client.Standby = standby
+	return aloneWith(tb, o, adjust...)
+}
+
+func aloneWith(tb testing.TB, o Options, adjust ...func(*Scheduler)) lone {
+	tb.Helper()
+	o.Listener = must(net.Listen("tcp", "127.0.0.1:0"))
 	s, err := New(o)
 	if err != nil {
 		tb.Fatal(err)
@@ -152,14 +158,14 @@ func TestAViewerCannotCrowdOutAnOperator(t *testing.T) {
 		allowances := newAllowances()
 		served := func(role pki.Role) (n int) {
 			for range 1000 {
-				allowances[role].serve(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { n++ }),
+				allowances[role].serve("one", http.HandlerFunc(func(http.ResponseWriter, *http.Request) { n++ }),
 					httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil))
 			}
 			return n
 		}
 		burst, operator := served(pki.Viewer), served(pki.Operator)
 		time.Sleep(time.Second)
-		if later := served(pki.Viewer); burst != 400 || later != 200 || operator != 1000 {
+		if later := served(pki.Viewer); burst != 400+ownRate || later != 200+ownRate || operator != 1000 {
 			t.Errorf("served %d and then %d calls of a viewer, and %d of an operator", burst, later, operator)
 		}
 	})

@@ -23,6 +23,7 @@ func (s *Scheduler) standing() *pb.GetReplicaResponse {
 		return reply
 	}
 	own := log.Standing()
+	reply.SecretsWarning = s.secretsWarning()
 	reply.Unreached, reply.LosesLarge = own.Unreached, own.LosesLarge
 	for _, p := range own.Voters() {
 		reply.Voters = append(reply.Voters, p.Name)

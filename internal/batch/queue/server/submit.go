@@ -45,9 +45,6 @@ func (s *Scheduler) Submit(ctx context.Context, who pki.Identity, tasks []queue.
 	}
 	defer s.submitting.Release(int64(size))
 	for i := range tasks {
-		if err := checkReplicasHeed(tasks[i].Spec, s.voterOf030); err != nil {
-			return nil, err
-		}
 		if err := tasks[i].Seal(scopeOf(who)); err != nil {
 			return nil, err
 		}

@@ -96,6 +96,9 @@ func (s *Scheduler) newTerm(number uint64, core *queue.Core, head *pb.Head) (*te
 		core.RaiseAlarm(mono.Now())
 		s.options.Logger.Error("the queue goes on from a copy of its folder: any task that was submitted since the copy was made is lost", "dir", s.options.Dir)
 	}
+	if store.KeyOf(head) == "" && core.HasSecrets() {
+		s.options.Logger.Warn("the queue's secrets are not encrypted until every scheduler has the same --secrets-key", "dir", s.options.Dir)
+	}
 	t.from = core.Mark()
 	t.collector = collect.New(collect.Options{Queue: t, Brokers: func() *client.Brokers { return s.outputs() }, DiskSpace: t.dataSpace})
 	t.chunks = chunks.NewKeeper(s.options.Store, s.options.Client.Pool, t)
@@ -285,7 +288,7 @@ func (t *term) saveOnce(ctx context.Context, last *queue.Changes) (err error) {
 	unwitnessed := t.changed && !inTouch // It takes a while to see that no broker answers, so this covers earlier changes too.
 	t.changed = t.changed && inTouch
 	switch stored, next := t.formats(); {
-	case !changes.Empty() || unwitnessed || stored != next || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
+	case !changes.Empty() || unwitnessed || stored != next || t.keyToTakeUp() != "" || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
 		err = t.commit(ctx, changes, unwitnessed)
 	case awaited && !t.options.alone():
 		if err = t.log.Load().Barrier(ctx); err == nil && !t.leads() {
@@ -332,11 +335,15 @@ func (t *term) commit(ctx context.Context, changes queue.Changes, unwitnessed bo
 	for _, run := range store.Split(changes.Pieces, func(p *pb.Piece) grant.Bytes { return grant.Bytes(len(p.GetData())) }) {
 		ahead.Go(func() error { return t.propose(ctx, nil, &pb.Entry{Pieces: run}) })
 	}
+	t.replica.leaveOutDeadlines(changes.Tasks)
 	change, err := queue.EncodeChange(changes, mono.Now().Sub(t.born))
 	if err := errors.Join(err, ahead.Wait()); err != nil {
 		return err
 	}
 	change.First, change.Unwitnessed = t.savedAt == 0, unwitnessed
+	if err := t.sealSecrets(change); err != nil {
+		return err
+	}
 	if err := t.propose(ctx, last, &pb.Entry{Change: change}); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -51,6 +52,8 @@ func (s *Scheduler) checkTickets() connect.HandlerOption {
 				about = s.tickets.subject(m.GetName())
 			case *pb.CancelJobRequest:
 				about = s.tickets.subject(m.GetId())
+			case *pb.UpdateJobRequest:
+				about = s.tickets.subject(m.GetId())
 			case *pb.RetryJobRequest:
 				about, admit = s.tickets.subject(m.GetId()), s.admitRetry
 			case *pb.CancelRequest:
@@ -76,7 +79,7 @@ func (s *Scheduler) admitCall(ctx context.Context, about *subject) error {
 // admitRetry gives a turn to a retry whose ticket has been voided, so that a stream of cancels can't keep it out.
 func (s *Scheduler) admitRetry(ctx context.Context, about *subject) error {
 	err := s.checkTicket(ctx, about.calls+about.taskCancels.Load())
-	if ticket.Of(ctx) == ticket.Wanted {
+	if cmp.Or(ticket.Of(ctx), ticket.Wanted) == ticket.Wanted {
 		return err
 	}
 	if err != nil {
@@ -122,7 +125,7 @@ func (s *Scheduler) checkTicket(ctx context.Context, calls uint64) error {
 		return coded(err)
 	}
 	good := fmt.Sprintf("%d.%d.%d", s.logStanding().Process, t.number, calls) // A restored queue repeats its terms.
-	if held := ticket.Of(ctx); held != "" && held != good {
+	if ticket.Of(ctx) != good {
 		return ticket.Refusal(good)
 	}
 	return nil

@@ -19,13 +19,16 @@ import (
 	rpc "sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
 )
 
-// heldUp takes a call as far as its ticket. It returns what delivers copies of both steps, each of which must be refused.
+// heldUp takes a call as far as its ticket. It returns what delivers copies of both steps, and one with no header.
+// Each must be refused.
 func heldUp[Reply, Request any](t *testing.T, who *pki.Credentials, address, procedure string, m *Request) (deliverTo func(address string)) {
 	h := client.HTTPClient(who.ClientTLSFor(pki.Scheduler), nil)
 	t.Cleanup(h.CloseIdleConnections)
 	send := func(address, held string) string {
 		request := connect.NewRequest(m)
-		request.Header().Set(ticket.Header, held)
+		if held != "" {
+			request.Header().Set(ticket.Header, held)
+		}
 		_, err := connect.NewClient[Request, Reply](h, "https://"+address+procedure).CallUnary(t.Context(), request)
 		refusal, refused := errors.AsType[*connect.Error](err)
 		if !refused || refusal.Code() != connect.CodeAborted {
@@ -35,6 +38,7 @@ func heldUp[Reply, Request any](t *testing.T, who *pki.Credentials, address, pro
 	}
 	held := send(address, ticket.Wanted)
 	return func(address string) {
+		send(address, "")
 		send(address, ticket.Wanted)
 		send(address, held)
 	}

@@ -11,7 +11,8 @@ import (
 // The formats that a Head may have.
 const (
 	Format2 = 2 // That of releases 0.2.0 to 0.4.0, each of which ignores what the later ones added.
-	Format  = 3 // The newest. Whatever changes the meaning of a queue needs another.
+	Format3 = 3 // That of 0.5.0, whose secrets are not sealed.
+	Format  = 4 // The newest. Whatever changes the meaning of a queue needs another.
 )
 
 // formatMark begins each entry of a format after Format2. The releases that read only that one look for no number in an

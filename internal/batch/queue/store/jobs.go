@@ -149,6 +149,9 @@ func (s *Store) loadJobs(core *queue.Core) error {
 		return err
 	}
 	core.ReplayRecentUse(use)
+	if err := s.loadRuns(core); err != nil {
+		return err
+	}
 	err := s.eachJobIn(openJobTable.from(0), func(_ []byte, row *pb.JobRow) bool {
 		core.ReplayJobs(row)
 		return true

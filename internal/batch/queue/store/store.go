@@ -74,6 +74,7 @@ func FullKey(scope, key string) string { return string(rune(keyTable)) + key + "
 // is back at some earlier change, whole, and the Raft log has the rest. Only one goroutine may apply; any may read.
 type Store struct {
 	db   *pebble.DB
+	keys Keyring
 	head *pb.Head // Empty in a new database. It is replaced, never changed.
 	// recentUsage has some of the stored sums, by key. Only the goroutine that applies uses it.
 	recentUsage  map[string]*pb.Usage
@@ -238,7 +239,7 @@ func (s *Store) Apply(e *pb.Entry) ([]queue.Task, error) {
 	tasks := s.applyRows(w, change.GetRows())
 	s.applyAttempts(w, change.GetAttempts())
 	applyCheckpoints(w, tasks, change.GetDeletedCheckpoints())
-	applySecrets(w, change.GetSecrets())
+	s.applySecrets(w, change)
 	s.applyOutputs(w, change.GetOutputs())
 	s.applyJobs(w, change.GetJobs(), change.GetProgress().GetAgeMicros())
 	s.forgetJobs(w, change.GetProgress().GetAgeMicros())
@@ -250,6 +251,9 @@ func (s *Store) Apply(e *pb.Entry) ([]queue.Task, error) {
 	}
 	head := proto.CloneOf(s.head)
 	head.Sequence, head.Progress, head.Format = e.GetSequence(), change.GetProgress(), max(head.GetFormat(), e.GetFormat())
+	if key := change.GetSecretsKey(); key != "" {
+		head.SecretsKey, head.SecretsKeySince = key, e.GetSequence()
+	}
 	s.keepHistory(w, head, tasks)
 	return tasks, s.commit(w, head)
 }
@@ -266,7 +270,9 @@ func (s *Store) Load(observer queue.Observer) (*queue.Core, error) {
 	}
 	core := queue.NewCore(s.head.GetQueue(), observer)
 	core.Replay(mark)
-	err = errors.Join(s.loadSecrets(core), s.loadJobs(core))
+	secrets, err := s.Secrets()
+	core.ReplaySecrets(secrets...)
+	err = errors.Join(err, s.loadJobs(core))
 	for rows.First(); rows.Valid() && err == nil; rows.Next() {
 		var t queue.Task
 		t, err = queue.DecodeRow(rows.Value())

@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/api/ticket"
 	"sublet.example/sublet/internal/lab/audit/record"
 	"sublet.example/sublet/internal/pki"
 	queuev1 "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -45,8 +46,8 @@ func dialDesks(certs string, schedulers map[string]string) (desks, error) {
 	var all desks
 	for _, address := range schedulers {
 		url, grpc := "https://"+address, connect.WithGRPC()
-		all = append(all, desk{schedulerv1connect.NewJobServiceClient(client, url, grpc),
-			schedulerv1connect.NewQueueServiceClient(client, url, grpc), subletv1connect.NewSchedulerServiceClient(client, url, grpc)})
+		all = append(all, desk{schedulerv1connect.NewJobServiceClient(client, url, grpc, ticket.Option()),
+			schedulerv1connect.NewQueueServiceClient(client, url, grpc, ticket.Option()), subletv1connect.NewSchedulerServiceClient(client, url, grpc)})
 	}
 	return all, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/api/ticket"
 	"sublet.example/sublet/internal/lab/audit/record"
 	"sublet.example/sublet/internal/pki"
 	queuev1 "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -45,7 +46,7 @@ func NewSubmitter(s Settings, schedulers map[string]string) (*Submitter, error) 
 	}
 	u := &Submitter{settings: s, brokers: all, listed: map[uint64]record.Queued{}}
 	for name, address := range schedulers {
-		u.queues = append(u.queues, queue{schedulerv1connect.NewQueueServiceClient(client, "https://"+address, connect.WithGRPC()), name})
+		u.queues = append(u.queues, queue{schedulerv1connect.NewQueueServiceClient(client, "https://"+address, connect.WithGRPC(), ticket.Option()), name})
 	}
 	u.log, err = record.Open(s.Records, "submitter")
 	return u, err

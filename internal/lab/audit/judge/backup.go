@@ -26,7 +26,7 @@ func (f *facts) sinceRestore(events []record.Event) []record.Event {
 			continue
 		case e.Census != nil:
 			ids := slices.DeleteFunc(slices.Clone(e.Census.IDs), func(id string) bool { return former[id] })
-			e.Census = &record.Census{Node: e.Census.Node, IDs: ids}
+			e.Census = &record.Census{Node: e.Census.Node, IDs: ids, Ushered: e.Census.Ushered}
 		case e.Ends != nil:
 			records := slices.DeleteFunc(slices.Clone(e.Ends.Records), func(final record.Final) bool { return former[final.ID] })
 			e.Ends = &record.Ends{From: e.Ends.From, To: e.Ends.To, Records: records}

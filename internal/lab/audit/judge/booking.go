@@ -3,6 +3,7 @@
 package judge
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -196,15 +197,19 @@ func amountFitsCPU(f *facts, r *Result) {
 }
 
 // targetFitsCPU: from 2 s into a surge, a linked node's target is at most 2.5 times the CPU that the service leaves.
+// Until 2 s after its ushers last worked, the root of its cores counts as left.
 func targetFitsCPU(f *facts, r *Result) {
 	for node := range f.services {
 		for _, s := range f.surges(node, ofCPU) {
-			left := s[0].is.Capacity.CPU - s[0].is.Wants.CPU
 			for _, g := range f.grants[node] {
 				if g.sent < s[0].at+restoreBound+f.skew || g.at+f.skew > s[len(s)-1].at || f.mayBeUnlinked(node, g.sent, g.at) {
 					continue
 				}
 				r.Cases++
+				left := s[0].is.Capacity.CPU - s[0].is.Wants.CPU
+				if f.wasUshered(node, g.sent-restoreBound-f.skew, g.at+f.skew) {
+					left = max(left, int64(math.Sqrt(float64(1000*s[0].is.Capacity.CPU))))
+				}
 				if 2*g.Target.CPU > 5*left {
 					r.violate(g.at, "%s: the service had left %d thousandths of a core for %v, and the target was %d", node, left, g.sent-s[0].at, g.Target.CPU)
 					break
@@ -212,6 +217,12 @@ func targetFitsCPU(f *facts, r *Result) {
 			}
 		}
 	}
+}
+
+// wasUshered reports whether a node's ushers worked at some moment of a span.
+func (f *facts) wasUshered(node string, from, until record.Time) bool {
+	i, _ := slices.BinarySearch(f.ushered[node], from)
+	return i < len(f.ushered[node]) && f.ushered[node][i] <= until
 }
 
 // mayBeUnlinked reports whether a fault can have kept a node's news from the ledger, in a span.

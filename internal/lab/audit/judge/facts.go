@@ -104,6 +104,7 @@ type facts struct {
 	grants   map[string][]sighting
 	targets  map[string]record.Size // By node and version.
 	services map[string][]timed[record.Service]
+	ushered  map[string][]record.Time // When a census found that a node's ushers worked.
 	lists    []timed[record.Grants]
 	calls    []timed[record.Call]
 	sessions []timed[record.Opened]
@@ -122,7 +123,7 @@ type facts struct {
 }
 
 func gather(events []record.Event, skew time.Duration) *facts {
-	f := &facts{skew: skew, admitted: map[string][]*story{}, grants: map[string][]sighting{}, targets: map[string]record.Size{},
+	f := &facts{skew: skew, ushered: map[string][]record.Time{}, admitted: map[string][]*story{}, grants: map[string][]sighting{}, targets: map[string]record.Size{},
 		services: map[string][]timed[record.Service]{}, phases: map[record.Phase]record.Time{}}
 	f.tasks = tasks{byKey: map[string]*task{}, cancelled: map[uint64]record.Time{}}
 	f.jobs.byNumber = map[uint64]*job{}
@@ -151,6 +152,8 @@ func gather(events []record.Event, skew time.Duration) *facts {
 
 func (f *facts) add(e record.Event) {
 	switch {
+	case e.Census != nil && e.Census.Ushered:
+		f.ushered[e.Census.Node] = append(f.ushered[e.Census.Node], e.At)
 	case e.Grants != nil:
 		for _, g := range e.Grants.Grants {
 			f.grants[g.Node] = append(f.grants[g.Node], sighting{g, e.Grants.Sent, e.At})

@@ -27,6 +27,14 @@ func (t *tale) plateau(wants int64) {
 	}
 }
 
+// rushWithUshers makes the service want 3.2 of its 4 cores from 20 s to 120 s. The node's ushers work until some time.
+func (t *tale) rushWithUshers(until float64) {
+	for s := 20.0; s < 120; s += 0.5 {
+		t.add(s, record.Event{Service: &record.Service{Node: "n", Capacity: record.Size{CPU: 4000}, Wants: record.Size{CPU: 3200}, CPU: at(s * 3.21)}})
+		t.add(s, record.Event{Census: &record.Census{Node: "n", Ushered: s < until}})
+	}
+}
+
 // spin has a hungry container use so many cores through the plateau.
 func (t *tale) spin(cores float64) {
 	t.add(10, record.Event{Ask: &record.Ask{Task: record.Task{ID: "x", Request: request, Spins: true}, Node: "n", Version: "c.1.2", Session: "s2"}})
@@ -42,6 +50,16 @@ var overcommitTales = map[string]func(t *tale, bad bool){
 	"third-when-calm/by the load": func(t *tale, bad bool) {
 		t.plateau(pick[int64](bad, 667, 666) - overhead)
 		t.spin(0.05)
+	},
+	"target-fits-cpu/with ushers": func(t *tale, bad bool) {
+		t.rushWithUshers(120)
+		t.grant(21, "c.1.2", room, room)
+		t.grant(23, "c.1.3", record.Size{CPU: pick[int64](bad, 5000, 5001), Memory: room.Memory}, room)
+	},
+	"target-fits-cpu/with ushers that have stopped": func(t *tale, bad bool) {
+		t.rushWithUshers(pick(bad, 39.0, 37))
+		t.grant(21, "c.1.2", room, room)
+		t.grant(40, "c.1.3", record.Size{CPU: 2001, Memory: room.Memory}, room)
 	},
 	"target-fits-cpu": func(t *tale, bad bool) {
 		t.plateau(800)

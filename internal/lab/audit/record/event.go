@@ -212,6 +212,7 @@ type Census struct {
 	Node    string
 	IDs     []string
 	Outside []string `json:",omitempty"` // Those of them that were not beneath batch's cgroup.
+	Ushered bool     `json:",omitempty"` // Ushers that move all threads had their hooks attached, and were not stopped.
 }
 
 // Service is a service's own account of itself.

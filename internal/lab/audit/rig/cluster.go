@@ -172,14 +172,10 @@ func (c *cluster) addBrokers(ctx context.Context, names []string) error {
 		c.addresses[name], c.ledgers[name] = apiFront, ledgerFront
 		c.add(name, c.program(), "broker", "--certs", c.certs(name), "--name", name, "--data", c.disk(name),
 			"--listen", api, "--advertise", apiFront, "--ledger-listen", ledger, "--metrics", "127.0.0.1:0", "--members", "")
-		c.parts[name].Env = append(c.parts[name].Env, maxLease)
 	}
 	c.setMembers(c.members)
 	return nil
 }
-
-// maxLease is in the environment, since older releases have no such flag.
-const maxLease = "SUBLET_MAX_LEASE=30s"
 
 // setMembers changes the list that each broker will get at its next start.
 func (c *cluster) setMembers(names []string) {
@@ -315,7 +311,7 @@ func (c *cluster) stop() error {
 func (c *cluster) operate(ctx context.Context, args ...string) ([]byte, error) {
 	cmd := exec.CommandContext(ctx, c.program(), args...)
 	cmd.Env = append(os.Environ(), "SUBLET_CERTS="+c.certs(operatorName), "SUBLET_BROKERS="+c.brokers(),
-		"SUBLET_MEMBERS="+named(c.ledgers, c.members), maxLease)
+		"SUBLET_MEMBERS="+named(c.ledgers, c.members))
 	out, err := cmd.CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("sublet %s: %w: %s", strings.Join(args, " "), err, out)

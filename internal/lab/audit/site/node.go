@@ -102,7 +102,11 @@ func New(s Settings) (*Node, error) {
 	if slices.Contains(s.Flags, "--containerd") { // For RelayLives. An older agent would refuse the flag.
 		n.Agent.Env = []string{"SUBLET_NETWORK=host"}
 	}
+	if s.Suite != record.Isolation { // Only that has a network namespace of its own.
+		n.Agent.Env = append(n.Agent.Env, "SUBLET_FORWARDING=false")
+	}
 	n.Agent.Output = filepath.Join(s.Records, "agent-"+s.Name+".log")
+	n.Agent.Env = append(n.Agent.Env, "SUBLET_SCRATCH_DISK=512Mi") // Its containers write little, and the nodes share a disk.
 	return n, nil
 }
 
@@ -197,9 +201,32 @@ func (n *Node) takeCensus(log *record.Log, until <-chan struct{}) {
 			return
 		case <-time.After(2 * beat):
 			at := log.Now()
-			log.Add(record.Event{At: at, Census: &record.Census{Node: n.Name, IDs: n.group.containers()}})
+			log.Add(record.Event{At: at, Census: &record.Census{Node: n.Name, IDs: n.group.containers(), Ushered: n.ushered()}})
 		}
 	}
+}
+
+// ushered goes by what the kernel shows of the agent's children, and not by its word.
+func (n *Node) ushered() bool {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", n.Agent.PID())) // The pattern is sound.
+	return slices.ContainsFunc(lists, func(list string) bool {
+		children, _ := os.ReadFile(list) // A thread that has ended has none.
+		return slices.ContainsFunc(strings.Fields(string(children)), func(pid string) bool { return ushersAll(filepath.Join("/proc", pid)) })
+	})
+}
+
+// ushersAll takes a process's folder. One that has gone has no files there.
+func ushersAll(dir string) bool {
+	args, _ := os.ReadFile(filepath.Join(dir, "cmdline"))
+	if !bytes.Contains(args, []byte("\x00ushers\x00")) || !bytes.Contains(args, []byte("\x00--moves\x00all\x00")) {
+		return false
+	}
+	status, _ := os.ReadFile(filepath.Join(dir, "status"))
+	files, _ := filepath.Glob(filepath.Join(dir, "fd/*")) // The pattern is sound.
+	return !bytes.Contains(status, []byte("State:\tT")) && slices.ContainsFunc(files, func(file string) bool {
+		name, _ := os.Readlink(file)
+		return name == "anon_inode:bpf_link"
+	})
 }
 
 // PowerOff kills every process of the node, and removes what a reboot would: its cgroups and its files in memory.

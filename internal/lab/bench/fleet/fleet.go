@@ -36,7 +36,7 @@ type Options struct {
 	TakesPods bool
 	// Hollow is how many hollow nodes copy each one that is simulated in full. Apply does not strike them.
 	Hollow     int
-	HollowFrom net.Addr      // The address from which they dial. Optional.
+	From       net.Addr      // The address from which all nodes dial. Optional.
 	BootOver   time.Duration // The time over which the nodes boot.
 	SpareAfter time.Duration // As in agent.Options.
 }

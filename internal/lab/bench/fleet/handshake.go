@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"net"
 	"runtime"
+
+	"sublet.example/sublet/internal/link/wire"
 )
 
 // turns bounds how many of a process's nodes compute a TLS handshake at once. Real nodes each have their own CPUs.
@@ -17,7 +19,7 @@ func newTurns() turns { return make(turns, max(1, runtime.GOMAXPROCS(0)-1)) }
 // handshake takes over raw. It holds a turn except while it waits for the broker.
 func (t turns) handshake(ctx context.Context, raw net.Conn, config *tls.Config) (net.Conn, error) {
 	paced := &pacedConn{Conn: raw, turns: t}
-	conn := tls.Client(paced, config)
+	conn := tls.Client(wire.HeedDeferrals(ctx, paced), config)
 	t <- struct{}{}
 	err := conn.HandshakeContext(ctx)
 	<-t

@@ -15,6 +15,7 @@ import (
 	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/internal/lab/simnode"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/node/agent"
 	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
@@ -79,13 +80,13 @@ func (f *Fleet) startHollow(ctx context.Context, which scenario.Node, of *node) 
 		Host: h, Policy: func([]byte) planner.Policy { return h }, Tap: h, Lock: h, Now: h.clock,
 		SpareAfter: f.opts.SpareAfter, Brokers: f.opts.Brokers, Log: f.opts.Log.With("node", which.Name),
 		Dial: func(ctx context.Context, broker string) (net.Conn, error) {
-			raw, err := (&net.Dialer{LocalAddr: f.opts.HollowFrom}).DialContext(ctx, "tcp", broker)
+			raw, err := (&net.Dialer{LocalAddr: f.opts.From}).DialContext(ctx, "tcp", broker)
 			if err != nil {
 				return nil, err
 			}
-			config := credentials.ClientTLS()
+			config := credentials.ResumingClientTLS(wire.Protocols())
 			config.VerifyConnection = nil // Its model checks the same brokers. They do the same work either way.
-			return f.secure(ctx, raw, config)
+			return f.turns.handshake(ctx, raw, config)
 		},
 	})
 	if err != nil {
@@ -172,13 +173,13 @@ func (h *hollow) Unlock() {
 	switch {
 	case h.unreported:
 		next = h.now
-	case h.counter.Linked == 0:
+	case h.counter.Linked == 0 || next+link.ReportEvery < h.now: // An agent does not beat on a silent link.
 		next = h.now + link.ReportEvery
 	case next <= h.now:
 		next = h.now + host.Step/4
 	}
 	if !h.requested.IsZero() {
-		killsFrom := h.watch.LeaseStart.Sub(h.fleet.opts.Origin) + h.watch.Lease.Hold - h.model.decision.Load().ClearTime - envelope.Patience
+		killsFrom := h.watch.LeaseStart.Sub(h.fleet.opts.Origin) + h.watch.Lease.Hold - h.model.decision.Load().Advice.ClearTime - envelope.AgentTimeout
 		firstExit := min(float64(slices.Min(h.exitAt)-h.progress)/h.speed, float64(link.ReportEvery))
 		next = min(next, h.stepBy, max(killsFrom, h.now+host.Step), h.fleet.onGrid(h.now+time.Duration(firstExit), exitGrid))
 	}
@@ -266,9 +267,9 @@ func (h *hollow) Save([]byte)                  {}
 func (h *hollow) Saved() []byte                { return nil }
 
 // Decide implements planner.Policy, with History.
-func (h *hollow) Decide(_ *host.Sample, _ []host.Container, d *planner.Decision) {
+func (h *hollow) Decide(_ *planner.Inputs, d *planner.Decision) {
 	m := h.model.decision.Load()
-	d.Offer, d.Outlook, d.Usage, d.ClearTime, d.Limits = m.Offer, m.Outlook, m.Usage, m.ClearTime, m.Limits
+	d.Offer, d.Outlook, d.Usage, d.Advice.ClearTime, d.Limits = m.Offer, m.Outlook, m.Usage, m.Advice.ClearTime, m.Limits
 	d.Outlook.Room, h.stepBy = m.roomBeside(h.requested.Memory), simnode.Never
 }
 

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -58,7 +57,7 @@ func newNode(f *Fleet, machines *simnode.Fleet, which scenario.Node) (*node, err
 		return nil, err
 	}
 	group := &f.opts.Scenario.Fleet[which.Group]
-	n := &node{fleet: f, name: which.Name, group: group.Name, credentials: credentials}
+	n := &node{fleet: f, name: which.Name, group: group.Name, credentials: credentials, gate: netfault.Gate{From: f.opts.From}}
 	n.counter = counter{Sink: f.opts.Sink, Census: Census{Capacity: group.Capacity}}
 	if f.opts.Hollow > 0 {
 		n.model = newModel()
@@ -74,6 +73,9 @@ func newNode(f *Fleet, machines *simnode.Fleet, which scenario.Node) (*node, err
 func (n *node) apply(e *scenario.Event) {
 	n.live.Lock()
 	defer n.live.Unlock()
+	if n.machine.StrikeUshers(e); e.Target == scenario.Ushers {
+		return
+	}
 	if e.Undo {
 		n.undo(e)
 	} else {
@@ -90,6 +92,7 @@ func (n *node) apply(e *scenario.Event) {
 		n.tap.Unlinked(n.machine.At())
 	}
 	n.process.Load().freeze(state.Paused)
+	n.live.EndTurn()
 }
 
 func (n *node) do(e *scenario.Event) {
@@ -176,12 +179,7 @@ func (n *node) dial(ctx context.Context, broker string) (net.Conn, error) {
 	if len(n.fleet.opts.Scenario.Faults) > 0 { // It costs system calls, and matters only during a cut.
 		raw = &watched{Conn: raw, socket: netfault.Socket(raw), arrivals: &n.arrivals}
 	}
-	return n.fleet.secure(ctx, raw, n.credentials.ClientTLS())
-}
-
-func (f *Fleet) secure(ctx context.Context, raw net.Conn, config *tls.Config) (net.Conn, error) {
-	config.NextProtos = []string{wire.ALPN}
-	return f.turns.handshake(ctx, raw, config)
+	return n.fleet.turns.handshake(ctx, raw, n.credentials.ResumingClientTLS(wire.Protocols()))
 }
 
 // ReadLog implements agent.Logs. A simulated container prints nothing.

@@ -16,7 +16,7 @@ func TestACopyHasRoomForWhatItLacksOfItsModelAndNoMore(t *testing.T) {
 	for holds, want := range map[grant.Bytes]grant.Bytes{7: 3, 9: 1, 10: 0, 12: 0} {
 		var d planner.Decision
 		h.requested.Memory = holds * task
-		h.Decide(nil, nil, &d)
+		h.Decide(nil, &d)
 		if got := d.Outlook.Largest(0) / task; got != want {
 			t.Errorf("with %d tasks it has room for %d, want %d", holds, got, want)
 		}

@@ -56,6 +56,7 @@ func (f Faults) State() State {
 			s.SlowDisk += e.By
 		case scenario.Clock:
 			s.Clock += e.By
+		case scenario.Hinder: // It strikes ushers, which the simulated node keeps track of.
 		}
 	}
 	return s

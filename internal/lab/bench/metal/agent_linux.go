@@ -46,6 +46,7 @@ func runAgent(ctx context.Context, input *json.Decoder) error {
 	if _, err := kong.Must(&settings).Parse(job.Flags); err != nil {
 		return err
 	}
+	settings.Forwarding = false // As in [LoneNode.StartAgent].
 	policy, err := baseline.Lookup(job.Policy, job.Scenario)
 	if err != nil {
 		return err

@@ -152,6 +152,7 @@ func (l *load) read(p *plan) error {
 	step.Batch = grant.Resources{CPU: rate(l.last.BatchCPU, s.BatchCPU), Memory: s.BatchMemory}
 	step.held = l.observer.BatchHeld()
 	step.Ceiling = n.fleet.model.Ceiling(n.which.Group, p.cores, step.Idle.Memory)
+	step.Roofline = step.Ceiling // How fast a real thread could have run is not known.
 	// The kernel's count of what is not batch includes the agent, and lags a service that is being held back.
 	const tight = 16 * grant.MiB
 	if s.BatchMemory > tight && max(p.memory, s.OtherMemory)+s.BatchMemory+tight > n.group.Capacity.Memory {

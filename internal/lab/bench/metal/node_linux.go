@@ -77,6 +77,10 @@ func newNode(f *Fleet, which scenario.Node) (n *realNode, err error) {
 		"--certs", certs, "--state-dir", n.stateDir(), "--run-dir", o.Place.runDir(which.Index), "--metrics=",
 		"--keeper", filepath.Join(o.Place.Programs, "sublet-keeper"), "--shared", o.Place.Programs,
 		"--labels", fleet.GroupLabel + "=" + n.group.Name,
+		"--scratch-disk=256Mi", // Its containers write no files, and the nodes share a disk.
+	}
+	if n.group.Ushers != scenario.UshersAll { // Otherwise the agent's default holds, which is all where that is safe.
+		n.flags = append(n.flags, "--ushers="+string(cmp.Or(n.group.Ushers, scenario.UshersOff)))
 	}
 	for _, broker := range o.Brokers {
 		n.flags = append(n.flags, "--brokers", broker)

@@ -53,6 +53,9 @@ func (p *Place) checkMachine() error {
 
 func checkScenario(s *scenario.Scenario) error {
 	for _, f := range s.Faults {
+		if f.Target == scenario.Ushers {
+			return errors.New("only simulated ushers can be struck; run it without --real")
+		}
 		if f.Target == scenario.Nodes || f.Target == scenario.Agents && (f.Do == scenario.Rollback || f.Do == scenario.Clock) {
 			return fmt.Errorf("the fault %s can't be done to %s that share one kernel; run it without --real", f.Do, f.Target)
 		}
@@ -60,6 +63,9 @@ func checkScenario(s *scenario.Scenario) error {
 	for _, line := range s.Batch.Lines {
 		if line.Request.Memory < leastTask {
 			return fmt.Errorf("a real task needs at least %v of memory, and one has %v", leastTask, line.Request.Memory)
+		}
+		if line.Unused != (scenario.Unused{}) {
+			return errors.New("a real task uses its whole request; drop cpu_use and memory_use, or run it without --real")
 		}
 	}
 	return nil

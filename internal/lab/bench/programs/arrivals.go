@@ -67,12 +67,13 @@ type regulator struct {
 	answered int64
 }
 
+const readEvery = time.Second / 4
+
 // rate returns the requests a second for a moment.
 func (g *regulator) rate(at time.Duration, level int) float64 {
-	const every = time.Second / 4
 	since := at - g.at
-	steady := level == g.level && since >= 0 && since < 4*every
-	if steady && since < every {
+	steady := level == g.level && since >= 0 && since < 4*readEvery
+	if steady && since < readEvery {
 		return g.rates[level]
 	}
 	cpu, answered := g.read()

@@ -60,6 +60,30 @@ func TestTheLoadIsRegulatedAloneAndThenOnlyUpward(t *testing.T) {
 	}
 }
 
+// Taking memory can cost a service seconds of CPU as a rush begins. The requests alone are then fewer, and so is their mean rate.
+func TestTheSameMachineGetsNoMoreRequestsThoughTheirRateVariedAlone(t *testing.T) {
+	o := short
+	o.Phase, o.Rush = 8*time.Second, 15*time.Second
+	c := &costly{service: &service{rig: &rig{opts: &o}, random: rand.New(rand.NewPCG(1, 1))}, cost: 3 * time.Millisecond}
+	c.regulator = &regulator{gain: 0.3, cores: [levels]float64{3.6, 7.2}, rates: [levels]float64{1200, 2400}, read: func() (time.Duration, int64) { return c.cpu, c.count }}
+	inLateRush := func(times arrivals) (all []request, late int) {
+		for at := range times {
+			if c.cpu += c.cost; at > o.Phase && at < o.Phase+memoryRamp {
+				c.cpu += c.cost
+			}
+			if c.count, all = c.count+1, append(all, request{due: at}); at > o.Phase+o.Rush/2 && at < o.Phase+o.Rush {
+				late++
+			}
+		}
+		return all, late
+	}
+	requests, alone := inLateRush(c.regulated(-4*time.Second, o.length(), o.levelAt))
+	c.remember(requests)
+	if _, again := inLateRush(c.replayed(-12*time.Second, o.length())); again > alone+alone/200 {
+		t.Errorf("it got %d requests alone, and then %d", alone, again)
+	}
+}
+
 func TestASeedDrawsTheBacklog(t *testing.T) {
 	draw := func(seed uint64) (kinds []string) {
 		for kind := range (&Options{Seed: seed, Batch: []string{"xz", "node", "java", "duckdb"}}).backlog() {

@@ -103,12 +103,3 @@ func (s *service) rushMemory(ctx context.Context, origin mono.Time) (late time.D
 	}
 	return late, s.hold(o.Memory[ordinary])
 }
-
-func sleepUntil(ctx context.Context, at mono.Time) error {
-	select {
-	case <-time.After(at.Sub(mono.Now())):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

@@ -8,7 +8,8 @@ type Missed struct {
 	Unfinished float64 `json:"unfinished"` // Containers that outlasted the run-out.
 	Sweeps     float64 `json:"sweeps"`     // Making pages huge.
 	Upkeep     float64 `json:"upkeep"`     // The rest of batch's cgroups: starts, and freeing victims' memory.
-	Agent      float64 `json:"agent"`      // The agent, the keeper and the containers' gateways.
+	Agent      float64 `json:"agent"`      // The agent and the keeper.
+	Ushers     float64 `json:"ushers"`     // The ushers' process. Their hooks run on the time of other threads.
 	Outside    float64 `json:"outside"`    // The host, the kernel's own threads, and other processes.
 
 	// It was left idle while a quota held threads back:
@@ -23,12 +24,12 @@ type Missed struct {
 	Queued float64 `json:"queued"`
 }
 
-var causeNames = []any{"KILLED", "UNFIN", "SWEEPS", "UPKEEP", "AGENT", "OUTSIDE", "THROTTLED", "CAPPED", "PAUSED", "UNFILLED", "OFFER", "ASLEEP", "QUEUED"}
+var causeNames = []any{"KILLED", "UNFIN", "SWEEPS", "UPKEEP", "AGENT", "USHERS", "OUTSIDE", "THROTTLED", "CAPPED", "PAUSED", "UNFILLED", "OFFER", "ASLEEP", "QUEUED"}
 
 // causes is in the order of causeNames.
 func (m *Missed) causes() []*float64 {
 	return []*float64{
-		&m.Killed, &m.Unfinished, &m.Sweeps, &m.Upkeep, &m.Agent, &m.Outside, &m.Throttled, &m.Capped, &m.Paused, &m.Unfilled, &m.Offer, &m.Asleep, &m.Queued,
+		&m.Killed, &m.Unfinished, &m.Sweeps, &m.Upkeep, &m.Agent, &m.Ushers, &m.Outside, &m.Throttled, &m.Capped, &m.Paused, &m.Unfilled, &m.Offer, &m.Asleep, &m.Queued,
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 var scripts embed.FS
 
 // task is one kind of batch work. Its script finds its programs on the PATH, its input in $IN and this package's scripts in
-// $SCRIPTS. It may write in $TMPDIR.
+// $SCRIPTS. It may write in $TMPDIR, and send to $SINK.
 type task struct {
 	needs  []string
 	cores  float64
@@ -30,6 +30,7 @@ var tasks = map[string]task{
 	"ffmpeg":   {[]string{"ffmpeg"}, 2, grant.GiB, `ffmpeg -nostdin -v error -f lavfi -i testsrc2=size=1280x720:duration=10 -c:v libx264 -f null -`},
 	"go-build": {[]string{"go"}, 2, grant.GiB, `mkdir -p .config/go/telemetry && echo off >.config/go/telemetry/mode && CGO_ENABLED=0 GOTOOLCHAIN=local go build strings`},
 	"writer":   {[]string{"dd"}, 0.5, 512 * grant.MiB, `for _ in 1 2 3 4; do dd if=/dev/zero of=out bs=1M count=256 conv=fsync status=none || exit; done`},
+	"sender":   {[]string{"python3"}, 1, 256 * grant.MiB, `python3 "$SCRIPTS/sender.py" "$SINK"`},
 	// A line costs sort about 100 bytes, so this heap is about 4 GiB.
 	"big-sort": {[]string{"sort", "seq"}, 1, 5 * grant.GiB, `seq -f '%090.0f' 28000000 | sort -r --parallel=1 -S 4500M >/dev/null`},
 	"node":     {[]string{"node"}, 1, 0, `node --max-old-space-size=$((HEAP * 5 / 4)) "$SCRIPTS/heap.js" $HEAP`},
@@ -47,14 +48,19 @@ func (o *Options) request(kind string) grant.Resources {
 	return grant.Resources{CPU: grant.MilliCPU(t.cores * o.Requests * float64(grant.Core)), Memory: t.memory}
 }
 
-// backlog yields kinds of task without end. The seed gives each kind one to three cards of a deck, which is dealt over and over.
+// deck returns one to three cards for each kind of task, as the seed has it, and the source that then shuffles them.
+func (o *Options) deck() (cards []string, random *rand.Rand) {
+	random = rand.New(rand.NewPCG(o.Seed, 0))
+	for _, kind := range o.Batch {
+		cards = append(cards, slices.Repeat([]string{kind}, 1+random.IntN(3))...)
+	}
+	return cards, random
+}
+
+// backlog yields kinds of task without end, by dealing the deck over and over.
 func (o *Options) backlog() iter.Seq[string] {
 	return func(yield func(string) bool) {
-		random := rand.New(rand.NewPCG(o.Seed, 0))
-		var deck []string
-		for _, kind := range o.Batch {
-			deck = append(deck, slices.Repeat([]string{kind}, 1+random.IntN(3))...)
-		}
+		deck, random := o.deck()
 		for {
 			for _, card := range random.Perm(len(deck)) {
 				if !yield(deck[card]) {

@@ -71,14 +71,14 @@ func (n *Node) checkWithinGrant(s *history.Step) {
 func (n *Node) checkAmountFitsMachine(s *history.Step, honoured grant.Resources) {
 	b, amount := &n.bounds, honoured.Max(n.grant.allocated)
 	if lasted(&b.overMemory, amount.Memory > s.Idle.Memory, memorySteps) {
-		n.violate(OverGrant, s.At, "for over 2 s the amount held more memory than the services left: target %v, allocated %v, idle %v",
+		n.violateUnlessStarved(OverGrant, s.At, "for over 2 s the amount held more memory than the services left: target %v, allocated %v, idle %v",
 			honoured.Memory, n.grant.allocated.Memory, s.Idle.Memory)
 	}
 	if n.overcommits() { // The containers' patience bounds what is already there.
 		amount.CPU = honoured.CPU
 	}
-	if lasted(&b.overCPU, amount.CPU > cpuFactor*s.Idle.CPU, cpuSteps) {
-		n.violate(OverGrant, s.At, "for over 60 s the amount held over three times the idle cores: target %v, allocated %v, idle %v",
+	if lasted(&b.overCPU, amount.CPU > cpuFactor*n.countsAsIdle(s.Idle.CPU), cpuSteps) {
+		n.violateUnlessStarved(OverGrant, s.At, "for over 60 s the amount held over three times the idle cores: target %v, allocated %v, idle %v",
 			honoured.CPU, n.grant.allocated.CPU, s.Idle.CPU)
 	}
 }
@@ -116,9 +116,9 @@ type minuteWindow struct {
 }
 
 type sums struct {
-	excess grant.Resources // The honoured target less what was idle.
-	idle   grant.MilliCPU
-	speed  int64 // In millionths.
+	excess         grant.Resources // The honoured target less what was idle.
+	idle, lendable grant.MilliCPU
+	speed          int64 // In millionths.
 }
 
 // checkOverlent fires overlent when a whole minute shows a target above the idle capacity, or a starved container.
@@ -127,22 +127,23 @@ func (n *Node) checkOverlent(s *history.Step, honoured grant.Resources) {
 		return
 	}
 	w := &n.minute
-	w.second = sums{w.second.excess.Add(honoured.Sub(s.Idle)), w.second.idle + s.Idle.CPU, w.second.speed + millionths(s.Speed)}
+	w.second = sums{w.second.excess.Add(honoured.Sub(s.Idle)), w.second.idle + s.Idle.CPU, w.second.lendable + n.MayLend(s.Idle.CPU), w.second.speed + millionths(s.Speed)}
 	n.countPauses(s, w.steps)
 	if w.steps++; w.steps%stepsPerSecond != 0 {
 		return
 	}
 	oldest := &w.seconds[w.steps/stepsPerSecond%len(w.seconds)]
-	w.total = sums{w.total.excess.Add(w.second.excess).Sub(oldest.excess), w.total.idle + w.second.idle - oldest.idle, w.total.speed + w.second.speed - oldest.speed}
+	w.total = sums{w.total.excess.Add(w.second.excess).Sub(oldest.excess), w.total.idle + w.second.idle - oldest.idle,
+		w.total.lendable + w.second.lendable - oldest.lendable, w.total.speed + w.second.speed - oldest.speed}
 	*oldest, w.second = w.second, sums{}
 	if w.steps < stepsPerMinute {
 		return
 	}
 	excess := w.total.excess
-	excess.CPU -= n.MayLend(w.total.idle) - w.total.idle
+	excess.CPU -= w.total.lendable - w.total.idle
 	mean := excess.Scale(1 / float64(stepsPerMinute))
 	if w.overlent.rises(!mean.Fits(n.capacity.Scale(1.0 / overlentShare))) {
-		n.violate(Overlent, s.At, "over the last minute the honoured target averaged %v more than may be lent", mean.Max(grant.Resources{}))
+		n.violateUnlessStarved(Overlent, s.At, "over the last minute the honoured target averaged %v more than may be lent", mean.Max(grant.Resources{}))
 	}
 	if n.overcommits() { // The minimum share is then a guard, which checkShares counts.
 		return

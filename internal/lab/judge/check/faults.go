@@ -29,9 +29,10 @@ type Faults struct {
 
 // timeline is immutable.
 type timeline struct {
-	faults []history.Fault
-	cuts   []cut
-	healed time.Duration // The end of the last cut.
+	faults   []history.Fault
+	ofUshers []history.Fault // These excuse nothing.
+	cuts     []cut
+	healed   time.Duration // The end of the last cut.
 }
 
 // cut is a time in which no broker can reach the ledger, or the scheduler.
@@ -56,7 +57,13 @@ func (f *Faults) Add(fault history.Fault) {
 	defer f.mu.Unlock()
 	fault.Nodes = slices.Sorted(slices.Values(fault.Nodes))
 	old := f.now.Load()
-	t := &timeline{faults: append(slices.Clip(old.faults), fault), cuts: slices.Clip(old.cuts), healed: old.healed}
+	t := &timeline{faults: old.faults, ofUshers: old.ofUshers, cuts: slices.Clip(old.cuts), healed: old.healed}
+	if fault.Target == "ushers" {
+		t.ofUshers = append(slices.Clip(t.ofUshers), fault)
+		f.now.Store(t)
+		return
+	}
+	t.faults = append(slices.Clip(t.faults), fault)
 	if severs(&fault) && fault.Target == "scheduler" {
 		c := cut{"the scheduler", fault.At, fault.Until, growWindow, schedulerRenewWindow, echoLimit}
 		if fault.Do == "deafen" {
@@ -81,6 +88,13 @@ func (t *timeline) addCut(c cut) {
 	if !slices.Contains(t.cuts, c) {
 		t.cuts, t.healed = append(t.cuts, c), max(t.healed, c.until)
 	}
+}
+
+// ushersGone reports whether a node's ushers are dead or stalled, and it has had the time to see that.
+func (t *timeline) ushersGone(node int, at time.Duration) bool {
+	return slices.ContainsFunc(t.ofUshers, func(f history.Fault) bool {
+		return f.Do != "hinder" && f.At+time.Duration(reactionSteps)*history.StepLength <= at && at < f.Until && hits(&f, node)
+	})
 }
 
 // hits reports whether a fault, whose nodes are sorted, struck the node.

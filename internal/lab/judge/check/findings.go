@@ -25,6 +25,7 @@ const (
 	OutlivedLease
 	Lost
 	Duplicated
+	Withheld // A part of Restore, which never fires without that.
 	// Names is how many kinds there are.
 	Names
 )
@@ -32,7 +33,7 @@ const (
 func (n Name) String() string {
 	return [...]string{
 		"restore", "over_grant", "overlent", "stale_accepted", "grew_while_cut_off", "outlived_lease", "lost",
-		"duplicated",
+		"duplicated", "withheld",
 	}[n%Names]
 }
 
@@ -59,6 +60,11 @@ type Findings struct {
 	Unsettled int64
 	// Unrecorded counts nodes whose steps cover too little of the time for which they were up.
 	Unrecorded int64
+	// Starved counts nodes whose simulation waited too long for a CPU.
+	Starved int64
+	// Stranded counts ends that could not be judged: their node had lost its link, with no fault to explain that, and the run
+	// finished before node_lost was due.
+	Stranded int64
 }
 
 func (f *Findings) add(name Name, node int, at time.Duration, format string, args ...any) {
@@ -77,6 +83,8 @@ func (f *Findings) Merge(o *Findings) {
 	f.Acknowledged += o.Acknowledged
 	f.Unsettled += o.Unsettled
 	f.Unrecorded += o.Unrecorded
+	f.Starved += o.Starved
+	f.Stranded += o.Stranded
 	if len(o.Examples) == 0 {
 		return
 	}

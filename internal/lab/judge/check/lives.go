@@ -253,12 +253,14 @@ func (n *Node) checkLost(finish time.Duration) {
 		case finish < healed:
 			n.found.Unsettled++
 		case finish < l.changedAt+wait:
+		case !n.grant.linked && finish < n.unlinkedAt+endDueLost:
+			n.found.Stranded++
 		case !l.acknowledged:
-			n.violate(Lost, l.changedAt, "%q ran here, but the scheduler never had its acknowledgement or its end from this node", id)
+			n.violateUnlessStarved(Lost, l.changedAt, "%q ran here, but the scheduler never had its acknowledgement or its end from this node", id)
 		case l.ran:
-			n.violate(Lost, l.changedAt, "%q ended as %v, and the scheduler never had the report", id, l.actual)
+			n.violateUnlessStarved(Lost, l.changedAt, "%q ended as %v, and the scheduler never had the report", id, l.actual)
 		default:
-			n.violate(Lost, l.changedAt, "%q was acknowledged, but never ran and was never reported ended", id)
+			n.violateUnlessStarved(Lost, l.changedAt, "%q was acknowledged, but never ran and was never reported ended", id)
 		}
 	}
 }

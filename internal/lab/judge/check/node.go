@@ -24,37 +24,41 @@ type Node struct {
 	OnDisturbance func(r Resource, end, length time.Duration)
 	// In a pool that overcommits CPU, OnStarved is told of each container that gets under a third of its request over a minute in
 	// which the node was calm, but for spikes. OnHeld is told each second the longest that a container has been held under its
-	// third. OnSqueezedStart is told of each start beside work that had been short of its minimum share for 2 s.
+	// third, and the most by which that has passed what its work earns it. OnSqueezedStart is told of each start beside work that had been short of its minimum share for 2 s.
 	OnSqueezedStart func(at time.Duration)
 	OnStarved       func(at time.Duration)
-	OnHeld          func(at, length time.Duration)
+	OnHeld          func(at, length, unearned time.Duration)
 
 	run      *history.Run
 	index    int
 	capacity grant.Resources
+	ushered  bool
 	faults   *Faults
 	found    Findings
 
-	condition history.Condition
-	stoppedAt time.Duration // When the machine last paused or lost power.
-	wokeAt    time.Duration // When it last woke from a pause.
-	down      time.Duration // How much of the run's duration it was stopped for.
-	steps     int64
+	condition  history.Condition
+	stoppedAt  time.Duration // When the machine last paused or lost power.
+	wokeAt     time.Duration // When it last woke from a pause.
+	unlinkedAt time.Duration // When it last lost a link.
+	down       time.Duration // How much of the run's duration it was stopped for.
+	steps      int64
 
 	grant        nodeGrant
 	bounds       bounds
 	minute       minuteWindow
 	overcommit   overcommit
 	disturbances []disturbance
+	withholding  withholding
 	lives        lives
 	view         view
+	starvation   starvation
 }
 
 // NewNode returns the judge of one node of the run.
 func NewNode(run *history.Run, node int, faults *Faults) *Node {
 	group, _ := run.GroupOf(node)
 	return &Node{
-		run: run, index: node, capacity: run.Groups[group].Capacity, faults: faults, wokeAt: never,
+		run: run, index: node, capacity: run.Groups[group].Capacity, ushered: run.Groups[group].Ushered, faults: faults, wokeAt: never, unlinkedAt: never,
 		grant: nodeGrant{leaseStart: never},
 		lives: lives{open: map[container.ID]*life{}, past: newRecent[fate](pastOnNode)},
 	}
@@ -72,6 +76,7 @@ func (n *Node) Step(s *history.Step) {
 	honoured := n.Honoured(s.At)
 	n.stepOvercommit(s)
 	n.checkRestore(s)
+	n.checkWithheld(s)
 	n.checkWithinGrant(s)
 	n.checkAmountFitsMachine(s, honoured)
 	n.checkOverlent(s, honoured)
@@ -87,6 +92,7 @@ func (n *Node) Event(e *history.Event) {
 		n.died(e)
 	case history.Gone:
 		n.gone(e)
+		n.withholding.goneAt = e.At
 	case history.Suspended, history.Resumed:
 		n.paused(e)
 	case history.Changed:
@@ -101,8 +107,13 @@ func (n *Node) Event(e *history.Event) {
 	case history.Ordered:
 		n.grant.orders = append(n.grant.orders, order{e.ID, e.Version})
 	case history.Unlinked:
+		if n.grant.linked {
+			n.unlinkedAt = e.At
+		}
 		n.grant.linked = false
 		n.follow(e.At)
+	case history.Stalled:
+		n.starvation.note(e.Unread)
 	default:
 	}
 }
@@ -128,8 +139,10 @@ func (n *Node) Scheduler(e *history.Event) {
 // Finish makes the checks that wait for the end of the run, and returns all that was found.
 func (n *Node) Finish(end time.Duration) *Findings {
 	n.endDisturbances(history.Forever)
+	n.endWithholding(history.Forever)
 	n.checkDoubtfulStarts(0)
 	n.checkLost(end)
+	n.judgeStarvation()
 	if n.stopped() {
 		n.down += n.within(end) - n.within(n.stoppedAt)
 	}
@@ -161,6 +174,7 @@ func (n *Node) changed(e *history.Event) {
 		n.stoppedAt = e.At
 		n.checkDoubtfulStarts(0)
 		n.endDisturbances(history.Forever)
+		n.endWithholding(history.Forever)
 	case wasStopped && !n.stopped():
 		n.down += n.within(e.At) - n.within(n.stoppedAt)
 	}

@@ -40,6 +40,24 @@ func TestLendingPastTheOvercommitIsCaught(t *testing.T) {
 	})
 }
 
+// The story's node has 20 cores, whose root is 4.47.
+func TestUshersLetTheRootOfTheCoresCountAsIdleAndNoMore(t *testing.T) {
+	full := func(target float64, d time.Duration, start grant.Resources) func(*story) {
+		return overcommitting(func(s *story) {
+			s.ushered, s.step.Idle = true, size(0.5, 50)
+			s.setTarget(size(target, 32))
+			if s.wait(d); !start.IsZero() {
+				s.start("a", start)
+			}
+		})
+	}
+	tell(t, Overlent, []tale{
+		{"a target of 2.5 times the root", nearMiss, full(11.1, 5*time.Minute, size(11.1, 1))},
+		{"a higher one", "averaged", full(12.3, time.Minute, grant.Resources{})},
+		{"a start past that", "took allocations to 11.3", full(11.3, 2*sec, size(11.3, 1))},
+	})
+}
+
 // waits is what the guards of a pool that overcommits are told.
 type waits struct {
 	starved, squeezedStarts int
@@ -73,13 +91,30 @@ func TestAContainerMayWaitOnlyWhileTheServicesAreBusy(t *testing.T) {
 			s.wait(tick)
 			s.start("late", small)
 		}, waits{squeezedStarts: 1}},
+		"with ushers, a start beside work that has waited for a minute": {func(s *story) {
+			s.ushered, s.step.Batch = true, size(2.3, 1)
+			slowed(s, busy, 0.3, 59*sec)
+			s.start("in time", small)
+			s.wait(3 * sec)
+			s.start("late", small)
+		}, waits{squeezedStarts: 1, held: 61 * sec}},
+		"with ushers, a start beside work that is kept from spare cores": {func(s *story) {
+			s.ushered, s.step.Batch = true, size(2.2, 1)
+			slowed(s, busy, 0.3, 4*sec)
+			s.start("late", small)
+		}, waits{squeezedStarts: 1}},
+		"with ushers, a start beside work that waits on a calm node": {func(s *story) {
+			s.ushered = true
+			slowed(s, calm, 0.3, 4*sec)
+			s.start("late", small)
+		}, waits{squeezedStarts: 1}},
 	} {
 		s := newStory()
 		var got waits
 		s.run.Sharing.Patience = grant.DefaultPatience
 		s.OnStarved = func(time.Duration) { got.starved++ }
 		s.OnSqueezedStart = func(time.Duration) { got.squeezedStarts++ }
-		s.OnHeld = func(_, length time.Duration) { got.held = max(got.held, length) }
+		s.OnHeld = func(_, length, _ time.Duration) { got.held = max(got.held, length) }
 		s.start("a", small)
 		c.play(s)
 		if found := s.findings(); got != c.want || len(found.Examples) > 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/lab/judge/history"
 )
 
@@ -20,6 +21,7 @@ type share struct {
 	// was short while the node was calm, so a brief spike of load does not excuse it.
 	credited [60]int64
 
+	work    int64         // The sum of each second's speed, but for those in which the rule kept it under its minimum share.
 	held    time.Duration // For how long it has been under its minimum share, once a whole minute shows that.
 	starved latch
 }
@@ -30,12 +32,15 @@ func (s *share) step(speed int64, paused time.Duration) {
 	s.paused = paused
 }
 
-func (s *share) endSecond(owed bool) {
+func (s *share) endSecond(owed, withheld bool) {
 	speed, last := s.second/int64(stepsPerSecond), len(s.got)-1
 	s.second, s.seconds = 0, s.seconds+1
 	copy(s.got[:], s.got[1:])
 	copy(s.credited[:], s.credited[1:])
 	s.got[last], s.credited[last] = speed, fullSpeed
+	if !withheld || speed >= leastSpeed {
+		s.work += speed
+	}
 	if owed {
 		s.credited[last] = speed
 	}
@@ -47,6 +52,13 @@ func (s *share) endSecond(owed bool) {
 	default:
 		s.held += time.Second
 	}
+}
+
+// earned returns how much a patience that grows has grown: by five times the container's work at full speed, or by the time
+// that it ran before it was held.
+func (s *share) earned(patience time.Duration) time.Duration {
+	work := time.Duration(s.work) * (time.Second / fullSpeed)
+	return min(max(5*work, time.Duration(s.seconds)*time.Second-s.held), grant.MaxPatience-patience)
 }
 
 func (s *share) hasMinute() bool { return s.seconds > len(s.got) }

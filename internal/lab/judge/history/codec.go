@@ -22,20 +22,20 @@ const (
 var errDamaged = errors.New("a record is damaged")
 
 const (
-	stepNumbers  = 6
-	eventNumbers = 25
+	stepNumbers  = 7
+	eventNumbers = 27
 )
 
 func (s *Step) numbers() [stepNumbers]int64 {
 	return [...]int64{
 		int64(s.Idle.CPU), int64(s.Idle.Memory), int64(s.Batch.CPU), int64(s.Batch.Memory), int64(s.Ceiling),
-		int64(math.Float32bits(s.Speed)),
+		int64(math.Float32bits(s.Speed)), int64(s.Roofline),
 	}
 }
 
 func (s *Step) setNumbers(n *[stepNumbers]int64) {
 	s.Idle, s.Batch, s.Ceiling = resources(n[0:]), resources(n[2:]), grant.MilliCPU(n[4])
-	s.Speed = math.Float32frombits(uint32(n[5]))
+	s.Speed, s.Roofline = math.Float32frombits(uint32(n[5])), grant.MilliCPU(n[6])
 }
 
 // numbers lists the commonest fields first, which keeps the mask of changed ones short.
@@ -47,7 +47,7 @@ func (e *Event) numbers() [eventNumbers]int64 {
 		int64(e.Reason), int64(e.Outcome), int64(e.Refusal), int64(e.ExitCode), int64(e.Condition),
 		int64(e.Lease.Hold), int64(e.Lease.Expiry), int64(e.Amount.CPU), int64(e.Amount.Memory),
 		int64(o.Minute.CPU), int64(o.Minute.Memory), int64(o.TenMinutes.CPU), int64(o.TenMinutes.Memory),
-		int64(o.Hour.CPU), int64(o.Hour.Memory), int64(e.Unread),
+		int64(o.Hour.CPU), int64(o.Hour.Memory), int64(e.Unread), int64(e.Cause), int64(e.Job),
 	}
 }
 
@@ -58,7 +58,7 @@ func (e *Event) setNumbers(n *[eventNumbers]int64) {
 	e.Refusal, e.ExitCode, e.Condition = container.Refusal(n[11]), int32(n[12]), Condition(n[13])
 	e.Lease, e.Amount = grant.Lease{Hold: time.Duration(n[14]), Expiry: time.Duration(n[15])}, resources(n[16:])
 	e.Outlook = grant.Outlook{Minute: resources(n[18:]), TenMinutes: resources(n[20:]), Hour: resources(n[22:])}
-	e.Unread = time.Duration(n[24])
+	e.Unread, e.Cause, e.Job = time.Duration(n[24]), container.Cause(n[25]), int32(n[26])
 }
 
 func resources(n []int64) grant.Resources {

@@ -14,11 +14,12 @@ const StepLength = 100 * time.Millisecond
 
 // Step is a machine's own record of the StepLength that ends At. A machine that is off or paused records none.
 type Step struct {
-	At      time.Duration
-	Idle    grant.Resources // Capacity less the services' demand, and never below zero.
-	Batch   grant.Resources // The CPU that batch got, and the memory that it holds at the end of the step.
-	Ceiling grant.MilliCPU  // The most CPU that batch could have had with perfect knowledge.
-	Speed   float32         // The share of its request that a container got unless it was Suspended, from 0 to 1.
+	At       time.Duration
+	Idle     grant.Resources // Capacity less the services' demand, and never below zero.
+	Batch    grant.Resources // The CPU that batch got, and the memory that it holds at the end of the step.
+	Ceiling  grant.MilliCPU  // The most CPU that batch could have had with perfect knowledge.
+	Roofline grant.MilliCPU  // The part of that which tasks could have used, at the speed of their threads, before memory ran out.
+	Speed    float32         // The share of its request that a container got unless it was Suspended, from 0 to 1.
 
 	// HurtCPU and HurtMemory list the replicas that were within their request and, because of batch, missed
 	// their target or lacked memory. A replica's number is any that is unique on its node.
@@ -61,8 +62,8 @@ type Kind uint8
 // The kinds. Their numbers are stored.
 const (
 	// From the machine.
-	Started Kind = iota + 1 // ID, Size.
-	Died                    // ID, Reason, ExitCode, CPUTime.
+	Started Kind = iota + 1 // ID, Size, and Amount if it uses less than that.
+	Died                    // ID, Reason, Cause, ExitCode, CPUTime.
 	Gone                    // ID.
 	Changed                 // Condition.
 
@@ -74,7 +75,7 @@ const (
 	Unlinked
 
 	// From the scheduler. Node is NoNode if the event is about none.
-	Arrived   // Task, Size.
+	Arrived   // Task, Size, Job, CPUTime (its run time at full speed).
 	Requested // ID, Task, Version, Size.
 	Probed    // ID.
 	Answered  // ID, Outcome, Refusal.
@@ -90,7 +91,10 @@ const (
 	Suspended // ID. The container is paused at its memory line, and gets nothing of Step.Speed.
 	Resumed   // ID.
 
-	lastKind = Resumed
+	// From the harness that simulates the machine.
+	Stalled // Unread, which is how long the simulation of the node has just waited for a CPU.
+
+	lastKind = Stalled
 )
 
 // NoNode is the Node of an event that is about none of the fleet.
@@ -106,7 +110,9 @@ type Event struct {
 	Outcome   api.Outcome
 	Refusal   container.Refusal
 	Reason    container.Reason
+	Cause     container.Cause
 	ExitCode  int32
+	Job       int32 // An index into Run.Jobs.
 	ID        container.ID
 	Task      string
 	Version   grant.Version

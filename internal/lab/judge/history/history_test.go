@@ -21,7 +21,7 @@ var update = flag.Bool("update", false, "write a new sample under testdata")
 
 var testRun = &Run{
 	Name: "sample", Mode: Bench, Policy: "sublet", Seed: 7, Duration: 3 * time.Second, Members: 3,
-	Groups:   []Group{{"a", 1, grant.Resources{CPU: 8000, Memory: 16 * grant.GiB}, false}, {"b", 2, grant.Resources{CPU: 4000, Memory: grant.GiB}, false}},
+	Groups:   []Group{{"a", 1, grant.Resources{CPU: 8000, Memory: 16 * grant.GiB}, false, false}, {"b", 2, grant.Resources{CPU: 4000, Memory: grant.GiB}, false, false}},
 	Services: []Service{{Name: "web", Target: 40 * time.Millisecond}, {Name: "db", Target: time.Second}},
 }
 
@@ -90,7 +90,7 @@ func record(sink Sink, flush func()) {
 		node.Unlinked(at)
 		node.Changed(at, Paused)
 		scheduler.Forgot(at)
-		scheduler.Arrived(at, "tâsk", size)
+		scheduler.Arrived(at, "tâsk", size, 0, 0)
 		scheduler.Requested(at, "tâsk", &api.Request{ID: "c-1", Node: "b-1", Version: version, Spec: &container.Spec{Request: size}})
 		scheduler.Probed(at, &api.Request{ID: "p-1", Node: "a-0"})
 		scheduler.Answered(at, &api.Answer{ID: "p-1", Node: "nowhere", Outcome: api.Refused, Refusal: container.StaleVersion})
@@ -152,10 +152,46 @@ func TestAFileGivesBackWhatWasRecorded(t *testing.T) {
 
 func TestEveryVersionStillOpens(t *testing.T) {
 	if *update {
-		save(t, "testdata/v2")
+		save(t, "testdata/v4")
 	}
 	mustEqualRecorded(t, "testdata/v1")
 	mustEqualRecorded(t, "testdata/v2")
+	mustEqualRecorded(t, "testdata/v3")
+	mustEqualRecorded(t, "testdata/v4")
+}
+
+func TestRooflinesCausesAndJobsAreReadBack(t *testing.T) {
+	dir, want := t.TempDir(), newMemory()
+	w, err := Create(dir, "one", testRun)
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := NewNodeTap(Tee(w, want), 1)
+	node.Step(&Step{At: time.Second, Roofline: 600})
+	node.Died(time.Second, "c", container.End{Reason: container.ReclaimedMemory, Cause: container.CauseStaysSmall}, 0)
+	NewSchedulerTap(Tee(w, want), testRun).Arrived(time.Second, "t", grant.Resources{}, 3, time.Hour)
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := load(dir); err != nil || !reflect.DeepEqual(got.streams, want.streams) {
+		t.Errorf("read back %+v: %v", got, err)
+	}
+}
+
+func TestAStallIsReadBack(t *testing.T) {
+	dir := t.TempDir()
+	w, err := Create(dir, "one", testRun)
+	if err != nil {
+		t.Fatal(err)
+	}
+	NewNodeTap(w, 1).Stalled(time.Second, 2*time.Second)
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	got, err := load(dir)
+	if want := []any{Event{At: time.Second, Node: 1, Kind: Stalled, Unread: 2 * time.Second}}; err != nil || !reflect.DeepEqual(got.streams[1], want) {
+		t.Errorf("read back %+v: %v", got, err)
+	}
 }
 
 func TestAFileCutAnywhereGivesItsWholeBlocks(t *testing.T) {
@@ -216,7 +252,7 @@ func TestBadFoldersAreRefused(t *testing.T) {
 	run.Seed++
 	w, _ := Create(other, "one", &run)
 	_ = w.Close()
-	_ = os.WriteFile(filepath.Join(text, "x"+Extension), []byte("sublet history 3\n"), 0o600)
+	_ = os.WriteFile(filepath.Join(text, "x"+Extension), []byte("sublet history 5\n"), 0o600)
 	for want, dirs := range map[string][]string{
 		"another run": {one, other}, "holds no": {one, t.TempDir()}, "no such file": {"missing"}, "does not start": {text},
 		"twice": {one, one + "/."},

@@ -99,7 +99,7 @@ func (h *Saved) openFile(path string) error {
 		return nil // Its process was killed before it recorded anything.
 	}
 	start := make([]byte, len(magic))
-	if _, err := file.ReadAt(start, 0); err != nil || string(start) != magic && string(start) != firstMagic {
+	if _, err := file.ReadAt(start, 0); err != nil || !slices.Contains(magics, string(start)) {
 		return fmt.Errorf("it does not start with %q", magic)
 	}
 	for at := int64(len(magic)); at+headerSize <= info.Size(); {

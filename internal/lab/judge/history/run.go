@@ -32,6 +32,9 @@ type Run struct {
 	Members  int       // Brokers 0 to Members-1 are the ledger's members.
 	Groups   []Group   // Nodes are numbered from zero through the groups, in order.
 	Services []Service // One for each service of each group. Equal names are pooled in the report.
+	Jobs     []Job     `json:",omitempty"`
+	// InJobs says that the tasks of each job are alike, so that each job must get its share of the finishes.
+	InJobs bool `json:",omitempty"`
 	// Clusters is how many separate clusters, each with its own scheduler, shared the nodes. Zero means one.
 	Clusters int `json:",omitempty"`
 	// ClockError bounds how far the clocks of the harness's machines differ. It is zero on one machine.
@@ -39,6 +42,13 @@ type Run struct {
 	// Sharing is the terms that the run is judged by.
 	Sharing grant.Sharing `json:",omitzero"`
 	Skipped []string      // Faults of the scenario that this mode can't inject.
+}
+
+// Job is a line of the scenario's mix.
+type Job struct {
+	Share   float64 // Of the tasks.
+	Request grant.Resources
+	Huge    *float64 `json:",omitempty"` // The share of a task's memory that can be made huge. Nil if its tasks differ.
 }
 
 // Mode is how a run was made.
@@ -57,6 +67,7 @@ type Group struct {
 	Nodes    int
 	Capacity grant.Resources
 	Real     bool `json:",omitempty"` // Its nodes have real cgroups, in a run whose other nodes are simulated.
+	Ushered  bool `json:",omitempty"` // Its nodes have ushers that move all threads.
 }
 
 // Service is a latency-sensitive service on the nodes of one group.

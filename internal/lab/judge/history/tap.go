@@ -46,10 +46,18 @@ func (t *NodeTap) Started(at time.Duration, id container.ID, request grant.Resou
 	t.record(Event{At: at, Kind: Started, ID: id, Size: request})
 }
 
+// StartedUsing is Started for a machine that knows how much of its request the container will use.
+func (t *NodeTap) StartedUsing(at time.Duration, id container.ID, request, use grant.Resources) {
+	if use == request {
+		use = grant.Resources{}
+	}
+	t.record(Event{At: at, Kind: Started, ID: id, Size: request, Amount: use})
+}
+
 // Died records that a container stopped running: it exited, was killed, or lost power (NodeLost).
 // progress is the CPU time of the work that it did in its life.
 func (t *NodeTap) Died(at time.Duration, id container.ID, end container.End, progress time.Duration) {
-	t.record(Event{At: at, Kind: Died, ID: id, Reason: end.Reason, ExitCode: end.ExitCode, CPUTime: progress})
+	t.record(Event{At: at, Kind: Died, ID: id, Reason: end.Reason, Cause: end.Cause, ExitCode: end.ExitCode, CPUTime: progress})
 }
 
 // Paused records that a container was paused at its memory line, or runs again.
@@ -102,6 +110,11 @@ func (t *NodeTap) LateOrder(at, unread time.Duration, o *link.Order) {
 // Unlinked records that the agent hung up, learned that its connection was gone, or was killed.
 func (t *NodeTap) Unlinked(at time.Duration) { t.record(Event{At: at, Kind: Unlinked}) }
 
+// Stalled records that the node's simulation, and so its agent, has waited that long for a CPU.
+func (t *NodeTap) Stalled(at, waited time.Duration) {
+	t.record(Event{At: at, Kind: Stalled, Unread: waited})
+}
+
 // SchedulerTap records the batch scheduler. It is safe for concurrent use. Record a request before it is sent, and
 // an answer or an end before it is acted on. A process that may be killed calls [Writer.Flush] in between.
 type SchedulerTap struct {
@@ -124,9 +137,9 @@ func (t *SchedulerTap) record(node string, e Event) {
 	t.mu.Unlock()
 }
 
-// Arrived records that a task joined the queue for the first time. A killed task does not arrive again.
-func (t *SchedulerTap) Arrived(at time.Duration, task string, size grant.Resources) {
-	t.record("", Event{At: at, Kind: Arrived, Task: task, Size: size})
+// Arrived records that a task of a job joined the queue for the first time. A killed task does not arrive again.
+func (t *SchedulerTap) Arrived(at time.Duration, task string, size grant.Resources, job int, runTime time.Duration) {
+	t.record("", Event{At: at, Kind: Arrived, Task: task, Size: size, Job: int32(job), CPUTime: runTime})
 }
 
 // Requested records a request to run a task. Recording a retry of the same id is optional, unless it names

@@ -20,12 +20,15 @@ const (
 	// Extension ends the name of each file of a history.
 	Extension = ".history"
 
-	magic       = "sublet history 2\n"
-	firstMagic  = "sublet history 1\n" // The same, but no event has an Unread.
+	magic       = "sublet history 4\n"
 	headerSize  = 1 + 8 + 4 + 4
 	blockTarget = 1 << 20 // A block is closed once it passes this size.
 	fleetStream = NoNode
 )
+
+// magics are those of the formats that are read. In the first no event has an Unread, and in the first two none is Stalled.
+// The first three have no Roofline, Cause or Job.
+var magics = []string{"sublet history 1\n", "sublet history 2\n", "sublet history 3\n", magic}
 
 type blockKind byte
 

@@ -51,15 +51,19 @@ const (
 	running // When the run finished.
 	reversals
 	probesRefused
-	outlooks                                       // One for each span, as are the next three.
-	outlooksRight   = outlooks + outlookSpans      // Idle capacity never fell below them.
-	outlookCPU      = outlooksRight + outlookSpans // Millicores foretold.
-	lastingCPU      = outlookCPU + outlookSpans    // Millicores that did stay idle.
-	endedBy         = lastingCPU + outlookSpans    // One for each reason.
-	refusedBy       = endedBy + reasonSlots        // One for each refusal.
-	starvedWhenCalm = refusedBy + reasonSlots
-	squeezedStarts  = starvedWhenCalm + 1
-	counters        = squeezedStarts + 1
+	outlooks                                        // One for each span, as are the next three.
+	outlooksRight    = outlooks + outlookSpans      // Idle capacity never fell below them.
+	outlookCPU       = outlooksRight + outlookSpans // Millicores foretold.
+	lastingCPU       = outlookCPU + outlookSpans    // Millicores that did stay idle.
+	endedBy          = lastingCPU + outlookSpans    // One for each reason.
+	refusedBy        = endedBy + reasonSlots        // One for each refusal.
+	starvedWhenCalm  = refusedBy + reasonSlots
+	squeezedStarts   = starvedWhenCalm + 1
+	rooflineCPU      = squeezedStarts + 1 // Millicore-steps.
+	killedAgain      = rooflineCPU + 1
+	killedFor        = killedAgain + 1             // One for each cause.
+	killedAtBirthFor = killedFor + counter(causes) // Likewise. No kill counts under both.
+	counters         = killedAtBirthFor + counter(causes)
 )
 
 // measure names a distribution. All are in microseconds but the slowdowns, which are in thousandths.
@@ -79,6 +83,7 @@ const (
 	calmSlowdown
 	held
 	turnaround
+	heldUnearned
 	measures
 )
 

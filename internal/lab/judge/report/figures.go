@@ -10,23 +10,27 @@ import (
 
 // Figures is what is measured of the fleet, of one group, or of one minute.
 type Figures struct {
-	Nodes              int     `json:"nodes"`
-	Harvest            float64 `json:"harvest"`
-	Ceiling            float64 `json:"ceiling"`
-	HarvestOverCeiling float64 `json:"harvest_over_ceiling"`
-	Rework             float64 `json:"rework"`
-	Slowdown           Ratios  `json:"slowdown"`
-	CalmSlowdown       Ratios  `json:"calm_slowdown"`
-	StarvedWhenCalm    int64   `json:"starved_when_calm"`
-	SqueezedStarts     int64   `json:"starts_when_squeezed"`
-	LongestHeld        float64 `json:"longest_held_s"`
-	QueueWait          Time    `json:"queue_wait"`
-	Turnaround         Time    `json:"turnaround"`
-	KillsPerNodeHour   float64 `json:"kills_per_node_hour"`
+	Nodes               int     `json:"nodes"`
+	Harvest             float64 `json:"harvest"`
+	Ceiling             float64 `json:"ceiling"`
+	HarvestOverCeiling  float64 `json:"harvest_over_ceiling"`
+	Roofline            float64 `json:"roofline"`
+	HarvestOverRoofline float64 `json:"harvest_over_roofline"`
+	Rework              float64 `json:"rework"`
+	Slowdown            Ratios  `json:"slowdown"`
+	CalmSlowdown        Ratios  `json:"calm_slowdown"`
+	StarvedWhenCalm     int64   `json:"starved_when_calm"`
+	SqueezedStarts      int64   `json:"starts_when_squeezed"`
+	LongestHeld         float64 `json:"longest_held_s"`
+	HeldUnearned        float64 `json:"held_unearned_s"`
+	QueueWait           Time    `json:"queue_wait"`
+	Turnaround          Time    `json:"turnaround"`
+	KillsPerNodeHour    float64 `json:"kills_per_node_hour"`
 
 	Containers        Containers       `json:"containers"`
 	RefusedByReason   map[string]int64 `json:"refused_by_reason"`
 	KilledByReason    map[string]int64 `json:"killed_by_reason"`
+	Kills             Kills            `json:"kills"`
 	ProbesRefused     int64            `json:"probes_refused"`
 	FinishedPerSecond float64          `json:"finished_per_second"`
 
@@ -104,7 +108,10 @@ func wholeRun(run *history.Run, row []cell, nodes int) Figures {
 	f.StarvedWhenCalm += row[0].Counts[starvedWhenCalm]
 	f.SqueezedStarts += row[0].Counts[squeezedStarts]
 	f.LongestHeld = max(f.LongestHeld, timeOf(&row[0].Measures[held]).Max/1000)
+	f.HeldUnearned = max(f.HeldUnearned, timeOf(&row[0].Measures[heldUnearned]).Max/1000)
 	f.Containers.Acknowledged += alive(row[:1]) // So that it is the sum of the other three.
+	f.Kills = killsOf(&withTail, f.Containers.Acknowledged)
+	f.Kills.InTail = killsIn(&row[len(row)-1])
 	return f
 }
 
@@ -130,9 +137,11 @@ func figuresOf(run *history.Run, scored, all *cell, nodes int, span time.Duratio
 		Nodes:   nodes,
 		Harvest: ratio(useful, n(idleCPU)), Ceiling: ratio(n(ceilingCPU), n(idleCPU)),
 		HarvestOverCeiling: ratio(useful, n(ceilingCPU)), Rework: ratio(n(lostWork), n(lostWork)+n(usefulWork)),
+		Roofline: ratio(n(rooflineCPU), n(idleCPU)), HarvestOverRoofline: ratio(useful, n(rooflineCPU)),
 		Slowdown: ratiosOf(&m[slowdown]), CalmSlowdown: ratiosOf(&m[calmSlowdown]),
 		StarvedWhenCalm: all.Counts[starvedWhenCalm], SqueezedStarts: all.Counts[squeezedStarts], LongestHeld: timeOf(&m[held]).Max / 1000,
-		QueueWait: timeOf(&m[queueWait]), Turnaround: timeOf(&m[turnaround]), KillsPerNodeHour: ratio(reclaimed(scored), nodeHours),
+		HeldUnearned: timeOf(&m[heldUnearned]).Max / 1000,
+		QueueWait:    timeOf(&m[queueWait]), Turnaround: timeOf(&m[turnaround]), KillsPerNodeHour: ratio(reclaimed(scored), nodeHours),
 		ProbesRefused: all.Counts[probesRefused], FinishedPerSecond: ratio(n(endedBy+counter(container.Exited)), span.Seconds()),
 		Restore:    Restore{timeOf(&m[restoreCPU]), timeOf(&m[restoreMemory])},
 		ShrinkSeen: timeOf(&m[shrinkSeen]), LendSeen: timeOf(&m[lendSeen]), Place: timeOf(&m[place]),
@@ -141,6 +150,7 @@ func figuresOf(run *history.Run, scored, all *cell, nodes int, span time.Duratio
 		Outlook: map[string]Outlook{},
 	}
 	f.countContainers(all)
+	f.Kills = killsOf(all, f.Containers.Acknowledged)
 	f.measureServices(servicesByName(run, scored))
 	for i, name := range outlookNames {
 		if span := counter(i); n(lastingCPU+span) > 0 || n(outlooks+span) > 0 {

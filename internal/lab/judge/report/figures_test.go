@@ -202,8 +202,8 @@ func TestOutlookIsRightOnlyIfIdleNeverFellBelowIt(t *testing.T) {
 func TestWaitsLastUntilAStartOrAnAnswer(t *testing.T) {
 	r := judged(func(s *script) {
 		s.until(40 * sec)
-		s.scheduler.Arrived(s.now, "placed", size(1, 1))
-		s.scheduler.Arrived(s.now, "passed over", size(8, 30))
+		s.scheduler.Arrived(s.now, "placed", size(1, 1), 0, 0)
+		s.scheduler.Arrived(s.now, "passed over", size(8, 30), 0, 0)
 		s.ask("1", "placed", size(1, 1))
 		s.until(41 * sec)
 		s.refuse("1", container.NoLink) // An answer, but no end to the gap.
@@ -272,7 +272,7 @@ func TestAThinHistoryDoesNotPass(t *testing.T) {
 	for want, play := range map[string]func(*script){
 		"stops before the end":    func(s *script) { s.start("c", size(1, 1)); s.until(s.run.Duration) },
 		"too few steps":           func(s *script) { s.start("c", size(1, 1)); s.now = 2 * time.Minute; s.renew(); s.finish() },
-		"no container was ever":   func(s *script) { s.scheduler.Arrived(0, "t", size(1, 1)); s.finish() },
+		"no container was ever":   func(s *script) { s.scheduler.Arrived(0, "t", size(1, 1), 0, 0); s.finish() },
 		"a promise broke: lost 1": func(s *script) { s.start("c", size(1, 1)); s.taps[0].Gone(0, "c"); s.finish() },
 	} {
 		j := NewJudge(newRun(), Whole)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/lab/judge/history"
 )
 
@@ -17,6 +18,7 @@ const (
 	slowdownLimit    = 3
 	largestShare     = 0.05 // The largest tasks are this share of the arrivals, by memory.
 	largestLimit     = 0.5
+	jobLimit         = 0.5
 )
 
 // Guard is one condition for a run to count.
@@ -30,6 +32,10 @@ type Guard struct {
 
 func atMost(name string, value, limit float64) Guard {
 	return Guard{Name: name, Value: value, Limit: limit, Held: value <= limit}
+}
+
+func atLeast(name string, value, limit float64) Guard {
+	return Guard{Name: name, Value: value, Limit: limit, AtLeast: true, Held: value >= limit}
 }
 
 func (r *Report) guards(fleet []cell) []Guard {
@@ -53,15 +59,26 @@ func (r *Report) guards(fleet []cell) []Guard {
 	}
 	if run.Sharing.Overcommits() {
 		guards = append(guards, atMost("calm_slowdown.p99", r.CalmSlowdown.P99, slowdownLimit), atMost("starved_when_calm", float64(r.StarvedWhenCalm), 0),
-			atMost("starts_when_squeezed", float64(r.SqueezedStarts), 0), atMost("longest_held_s", r.LongestHeld, run.Sharing.Patience.Seconds()))
+			atMost("starts_when_squeezed", float64(r.SqueezedStarts), 0), r.patienceGuard(run.Sharing))
 	} else {
 		guards = append(guards, atMost("slowdown.p99", r.Slowdown.P99, slowdownLimit))
 	}
-	guards = append(guards, Guard{"largest_tasks_start_ratio", r.LargestStartRatio, largestLimit, true, r.LargestStartRatio >= largestLimit})
+	guards = append(guards, atLeast("largest_tasks_start_ratio", r.LargestStartRatio, largestLimit))
 	if r.Turnaround.Count == 0 { // No task was followed to its end, as in a summary of 0.3.0.
 		return guards
 	}
-	return append(guards, Guard{"largest_tasks_finish_ratio", r.LargestFinishRatio, largestLimit, true, r.LargestFinishRatio >= largestLimit})
+	guards = append(guards, atLeast("largest_tasks_finish_ratio", r.LargestFinishRatio, largestLimit))
+	if run.InJobs {
+		guards = append(guards, atLeast("job_finish_ratio", r.JobFinishRatio, jobLimit))
+	}
+	return guards
+}
+
+func (r *Report) patienceGuard(terms grant.Sharing) Guard {
+	if terms.Growing {
+		return atMost("held_unearned_s", r.HeldUnearned, terms.Patience.Seconds())
+	}
+	return atMost("longest_held_s", r.LongestHeld, terms.Patience.Seconds())
 }
 
 func (r *Report) missGuards(limit float64) []Guard {

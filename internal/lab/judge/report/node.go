@@ -1,6 +1,8 @@
 package report
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +34,7 @@ type nodeJudge struct {
 	periodEnd time.Duration
 	idleCPU   grant.MilliCPU
 	ceiling   grant.MilliCPU
+	roofline  grant.MilliCPU
 	services  []serviceCell
 	entries   []entry
 
@@ -47,6 +50,7 @@ type nodeJudge struct {
 	running []runningContainer
 	killed  map[container.ID]kill // Not yet reported to the scheduler.
 	stopped bool
+	doubted []doubtedKill
 
 	seen seen
 
@@ -64,11 +68,11 @@ type entry struct {
 }
 
 type runningContainer struct {
-	id      container.ID
-	request grant.MilliCPU
-	at      time.Duration
-	period  int
-	pace    float64
+	id     container.ID
+	use    grant.Resources // At full speed, and fully grown.
+	at     time.Duration
+	period int
+	pace   float64
 	// reported is set if the scheduler has its end already, as it does for a node that was paused for long.
 	reported bool
 	paused   bool
@@ -115,7 +119,10 @@ func newNodeJudge(j *Judge, node int) *nodeJudge {
 	n.check.OnDisturbance = func(r check.Resource, end, length time.Duration) { n.observe(restoreCPU+measure(r), end, length) }
 	n.check.OnStarved = func(at time.Duration) { n.count(starvedWhenCalm, at, 1) }
 	n.check.OnSqueezedStart = func(at time.Duration) { n.count(squeezedStarts, at, 1) }
-	n.check.OnHeld = func(at, length time.Duration) { n.observe(held, at, length) }
+	n.check.OnHeld = func(at, length, unearned time.Duration) {
+		n.observe(held, at, length)
+		n.observe(heldUnearned, at, unearned)
+	}
 	return n
 }
 
@@ -133,6 +140,8 @@ func (n *nodeJudge) Step(s *history.Step) {
 	n.moveTo(s.At)
 	n.idleCPU += s.Idle.CPU
 	n.ceiling += s.Ceiling
+	n.roofline += s.Roofline
+	n.settleKills(s.At, s.Idle.Memory)
 	n.pace += float64(s.Speed)
 	if n.check.Calm(s.Idle.CPU) {
 		for i := range n.running {
@@ -181,7 +190,7 @@ func (n *nodeJudge) Event(e *history.Event) {
 	case history.Started:
 		n.moveTo(e.At)
 		n.count(started, e.At, 1)
-		n.running = append(n.running, runningContainer{id: e.ID, request: e.Size.CPU, at: e.At, period: n.period, pace: n.pace})
+		n.running = append(n.running, runningContainer{id: e.ID, use: cmp.Or(e.Amount, e.Size), at: e.At, period: n.period, pace: n.pace})
 	case history.Died:
 		n.moveTo(e.At)
 		n.died(e)
@@ -223,6 +232,7 @@ func (n *nodeJudge) died(e *history.Event) {
 	} else {
 		work = lostWork
 		n.point.Kills++
+		n.countKill(e, &c)
 		if !n.stopped && !c.reported {
 			n.killed[e.ID] = kill{e.At, history.Forever, history.Forever}
 		}
@@ -240,7 +250,7 @@ func (n *nodeJudge) account(c *runningContainer, at, progress time.Duration, wor
 	}
 	n.entries = append(n.entries, entry{period: int32(n.period), index: int16(work), value: left})
 	if wall := at - c.at; wall >= slowdownAfter {
-		n.observeSlowdown(slowdown, float64(wall)*c.request.Cores()/float64(max(progress, 1)))
+		n.observeSlowdown(slowdown, float64(wall)*c.use.CPU.Cores()/float64(max(progress, 1)))
 	}
 	if time.Duration(c.calm.steps)*history.StepLength >= slowdownAfter {
 		n.observeSlowdown(calmSlowdown, float64(c.calm.steps)/c.calmProgress(n.pace, progress))
@@ -254,7 +264,7 @@ func (c *runningContainer) calmProgress(pace float64, progress time.Duration) fl
 		return 0
 	}
 	part := c.calm.pace / max(c.calm.pace, pace-c.pace-c.missed)
-	return part * float64(max(progress, 1)) / c.request.Cores() / float64(history.StepLength)
+	return part * float64(max(progress, 1)) / c.use.CPU.Cores() / float64(history.StepLength)
 }
 
 func (n *nodeJudge) observeSlowdown(m measure, ratio float64) {
@@ -286,6 +296,7 @@ func (n *nodeJudge) handInPeriod() {
 	c := &row[n.period]
 	c.Counts[idleCPU] += int64(n.idleCPU)
 	c.Counts[ceilingCPU] += int64(n.ceiling)
+	c.Counts[rooflineCPU] += int64(n.roofline)
 	for i := range n.services {
 		if s := &n.services[i]; s.Seconds > 0 || len(s.Latency.Counts) > 0 {
 			c.service(i).merge(s)
@@ -302,7 +313,7 @@ func (n *nodeJudge) handInPeriod() {
 		}
 	}
 	n.judge.mu.Unlock()
-	n.idleCPU, n.ceiling, n.entries = 0, 0, n.entries[:0]
+	n.idleCPU, n.ceiling, n.roofline, n.entries = 0, 0, 0, n.entries[:0]
 }
 
 func (n *nodeJudge) handInPoint() {
@@ -364,6 +375,7 @@ func (n *nodeJudge) finish(end time.Duration) *check.Findings {
 	n.seen.finish(end)
 	found := n.check.Finish(end)
 	n.moveTo(end)
+	n.settleKills(history.Forever, math.MaxInt64)
 	for id := range n.killed {
 		n.reported(id, end)
 	}
@@ -371,7 +383,7 @@ func (n *nodeJudge) finish(end time.Duration) *check.Findings {
 		c := &n.running[i]
 		n.count(running, history.Forever, 1)
 		c.pause(false, n.pace)
-		n.account(c, end, time.Duration((n.pace-c.pace-c.missed)*c.request.Cores()*float64(history.StepLength)), usefulWork)
+		n.account(c, end, time.Duration((n.pace-c.pace-c.missed)*c.use.CPU.Cores()*float64(history.StepLength)), usefulWork)
 	}
 	n.handInPeriod()
 	n.handInPoint()

@@ -68,7 +68,11 @@ func (r *Report) title() string {
 }
 
 func (r *Report) tables() []table {
-	tables := []table{r.groupTable(), r.serviceTable(), r.timeTable(), r.countTable(), r.guardTable()}
+	tables := []table{r.groupTable(), r.serviceTable(), r.timeTable(), r.countTable()}
+	if r.summary.Run.InJobs && len(r.Jobs) <= mostJobsShown {
+		tables = append(tables, r.jobTable())
+	}
+	tables = append(tables, r.guardTable())
 	if len(r.Evidence) > 0 {
 		tables = append(tables, r.evidenceTable())
 	}
@@ -76,10 +80,10 @@ func (r *Report) tables() []table {
 }
 
 func (r *Report) groupTable() table {
-	t := table{Head: []string{"group", "nodes", "harvest", "ceiling", "of ceiling", "rework", "slowdown p99", "kills/node-h", "reversals/node-h"}}
+	t := table{Head: []string{"group", "nodes", "harvest", "ceiling", "of ceiling", "of roofline", "rework", "slowdown p99", "kills/node-h", "reversals/node-h"}}
 	row := func(name string, f Figures) {
-		t.add(name, strconv.Itoa(f.Nodes), fixed(f.Harvest, 3), fixed(f.Ceiling, 3), fixed(f.HarvestOverCeiling, 3), fixed(f.Rework, 4),
-			fixed(f.Slowdown.P99, 2), fixed(f.KillsPerNodeHour, 2), fixed(f.ReversalsPerNodeHour, 1))
+		t.add(name, strconv.Itoa(f.Nodes), fixed(f.Harvest, 3), fixed(f.Ceiling, 3), fixed(f.HarvestOverCeiling, 3), fixed(f.HarvestOverRoofline, 3),
+			fixed(f.Rework, 4), fixed(f.Slowdown.P99, 2), fixed(f.KillsPerNodeHour, 2), fixed(f.ReversalsPerNodeHour, 1))
 	}
 	row("all", r.Figures)
 	if groups := r.summary.Run.Groups; len(groups) > 1 {
@@ -128,6 +132,14 @@ func (r *Report) countTable() table {
 	t := table{Head: []string{"containers", fmt.Sprintf("%d acknowledged: %d finished (%.1f a second), %d killed, %d running",
 		c.Acknowledged, c.Finished, r.FinishedPerSecond, c.Killed, c.Running)}}
 	t.add("killed", counts(r.KilledByReason))
+	if k := r.Kills; k.Share > 0 {
+		t.add("kills", fmt.Sprintf("%.2f%% of starts; %.2f%% of the same task again; %d in the tail", 100*k.Share, 100*k.AgainShare, k.InTail))
+		t.add("at birth", counts(k.AtBirth))
+		t.add("at work", counts(k.AtWork))
+	}
+	if l := r.LongTasks; l.Spared+l.Killed > 0 {
+		t.add("long tasks", fmt.Sprintf("%.1f%% of %d never killed", 100*l.NeverKilled, l.Spared+l.Killed))
+	}
 	t.add("refused", counts(r.RefusedByReason))
 	t.add("placing_gap", "p99 "+millis(r.PlacingGap))
 	var outlooks []string
@@ -141,6 +153,22 @@ func (r *Report) countTable() table {
 	}
 	if r.Broker != nil {
 		t.add("brokers", fmt.Sprintf("%.2f cores, %d MiB at the peak", r.Broker.CPUCores, r.Broker.RSSMiB))
+	}
+	return t
+}
+
+// mostJobsShown keeps a list of tasks, in which each size is a job, off the screen.
+const mostJobsShown = 30
+
+func (r *Report) jobTable() table {
+	t := table{Head: []string{"job", "cpu", "GiB", "huge", "finished", "of its share", "killed", "turnaround p50", "p99"}}
+	for i, j := range r.Jobs {
+		huge := "-"
+		if j.Huge != nil {
+			huge = brief(*j.Huge)
+		}
+		t.add(strconv.Itoa(i), brief(j.CPU), brief(j.MemoryGiB), huge, strconv.FormatInt(j.Finished, 10), fixed(j.FinishRatio, 2),
+			strconv.FormatInt(j.Killed, 10), millis(j.Turnaround.P50), millis(j.Turnaround.P99))
 	}
 	return t
 }

@@ -33,8 +33,12 @@ type Report struct {
 	// LargestStartRatio is the largest tasks' share of the starts over their share of the arrivals.
 	LargestStartRatio float64 `json:"largest_tasks_start_ratio"`
 	// LargestFinishRatio is the same for their share of the successes.
-	LargestFinishRatio float64    `json:"largest_tasks_finish_ratio"`
-	Broker             *BrokerUse `json:"broker,omitempty"`
+	LargestFinishRatio float64 `json:"largest_tasks_finish_ratio"`
+	Jobs               []Job   `json:"jobs"`
+	// JobFinishRatio is the least FinishRatio of the jobs that are large enough to judge.
+	JobFinishRatio float64    `json:"job_finish_ratio"`
+	LongTasks      LongTasks  `json:"long_tasks"`
+	Broker         *BrokerUse `json:"broker,omitempty"`
 
 	Violations map[string]int64 `json:"violations"`
 	Evidence   []Evidence       `json:"violation_examples"`
@@ -118,6 +122,7 @@ func (s *Summary) Report() *Report {
 		r.TaskSizes = append(r.TaskSizes, TaskSize{size.Size.CPU.Cores(), size.Size.Memory.GiB(), size.Arrived, size.Started, size.Finished, timeOf(&size.Wait)})
 	}
 	r.LargestStartRatio, r.LargestFinishRatio = largestStartRatio(d.Sizes), largestFinishRatio(d.Sizes)
+	r.countJobs(run.Jobs, d.Jobs)
 	for name := range check.Names {
 		r.Violations[name.String()] = found.Counts[name]
 	}
@@ -153,6 +158,8 @@ func (d *summaryData) doubts() []string {
 	doubt(d.Nodes != d.Run.Nodes(), "%d nodes were judged, of %d", d.Nodes, d.Run.Nodes())
 	doubt(d.Schedulers != max(1, d.Run.Clusters), "the scheduler's record was judged %d times, not once", d.Schedulers)
 	doubt(found.Unrecorded > 0, "%d nodes recorded too few steps", found.Unrecorded)
+	doubt(found.Starved > 0, "the run is void, since the simulation of %d nodes waited for a CPU; use more cores or a smaller --scale", found.Starved)
+	doubt(found.Stranded > 0, "%d ends were on nodes that had lost their links with no fault to explain that, and were not yet due as node_lost", found.Stranded)
 	doubt(found.Renewals == 0, "no node ever held a lease")
 	doubt(d.Run.Mode == history.Real && !d.probed(), "no service's latency was recorded")
 	// A baseline may rightly find no room for any task.

@@ -83,6 +83,7 @@ func TestSummaryVersion1StillOpens(t *testing.T) {
 	must(t, err)
 	got, want := s.Report(), judged(busy)
 	want.CalmSlowdown, want.Turnaround = Ratios{}, Time{} // That version did not count them.
+	want.Kills = killsOf(new(cell), 0)
 	equal(t, "the figures", got.Figures, want.Figures)
 }
 

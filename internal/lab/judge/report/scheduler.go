@@ -18,6 +18,7 @@ type schedulerJudge struct {
 	check   *check.Fleet
 	cells   [][]cell // As in the summary.
 	sizes   map[grant.Resources]*sizeCell
+	jobs    []jobCell // As in the summary.
 
 	tasks    map[string]task // Arrived, and not yet started.
 	requests map[container.ID]request
@@ -30,8 +31,11 @@ type schedulerJudge struct {
 }
 
 type task struct {
-	at   time.Duration
-	size *sizeCell
+	at    time.Duration
+	size  *sizeCell
+	job   *jobCell // Nil if the run names none.
+	kills int32
+	long  bool
 }
 
 type request struct {
@@ -68,7 +72,7 @@ func newSchedulerJudge(run *history.Run) *schedulerJudge {
 	s := &schedulerJudge{
 		run: run, periods: periodsOf(run), check: check.NewFleet(run), cells: newSummary(run).data.Cells,
 		sizes: map[grant.Resources]*sizeCell{}, tasks: map[string]task{}, requests: map[container.ID]request{},
-		turnarounds: newTurnarounds(),
+		turnarounds: newTurnarounds(), jobs: make([]jobCell, len(run.Jobs)),
 	}
 	for group, g := range run.Groups {
 		s.nodes = append(s.nodes, slices.Repeat([]placing{{group: group, since: none, idleFrom: none, longest: none}}, g.Nodes)...)
@@ -90,11 +94,8 @@ func (s *schedulerJudge) scored(at time.Duration) bool {
 
 func (s *schedulerJudge) event(e *history.Event) {
 	s.check.Event(e)
-	if t, succeeded := s.turnarounds.event(e); succeeded {
-		s.cell(e.Node, e.At).observe(turnaround, e.At-t.at)
-		if e.At > s.run.Warmup {
-			t.size.Finished++
-		}
+	if t, succeeded, killed := s.turnarounds.event(e); succeeded || killed {
+		s.ended(t, e, succeeded)
 	}
 	switch e.Kind {
 	case history.Arrived:
@@ -119,6 +120,23 @@ func (s *schedulerJudge) event(e *history.Event) {
 	}
 }
 
+func (s *schedulerJudge) ended(t task, e *history.Event, succeeded bool) {
+	if succeeded {
+		s.cell(e.Node, e.At).observe(turnaround, e.At-t.at)
+	} else if t.kills > 1 {
+		s.cell(e.Node, e.At).Counts[killedAgain]++
+	}
+	if e.At <= s.run.Warmup {
+		return
+	}
+	if succeeded {
+		t.size.Finished++
+	}
+	if t.job != nil {
+		t.job.ended(t, e.At, succeeded)
+	}
+}
+
 func (s *schedulerJudge) arrived(e *history.Event) {
 	if _, again := s.tasks[e.Task]; again {
 		return
@@ -131,8 +149,12 @@ func (s *schedulerJudge) arrived(e *history.Event) {
 	if e.At >= s.run.Warmup && e.At <= s.run.Duration {
 		size.Arrived++
 	}
-	s.tasks[e.Task] = task{e.At, size}
-	s.turnarounds.arrive(e.Task, task{e.At, size})
+	t := task{at: e.At, size: size, long: e.CPUTime >= longTask}
+	if e.Job >= 0 && int(e.Job) < len(s.jobs) {
+		t.job = &s.jobs[e.Job]
+	}
+	s.tasks[e.Task] = t
+	s.turnarounds.arrive(e.Task, t)
 }
 
 func (s *schedulerJudge) requested(e *history.Event) {
@@ -216,7 +238,11 @@ func (s *schedulerJudge) finish(d *summaryData) {
 	}
 	for _, arrived := range s.turnarounds.arrived {
 		s.cell(history.NoNode, history.Forever).observe(turnaround, d.End-arrived.at)
+		if arrived.job != nil {
+			arrived.job.Turnaround.add((d.End - arrived.at).Microseconds(), 1)
+		}
 	}
+	d.Jobs = s.jobs
 	for _, r := range s.requests {
 		if !r.probe {
 			s.cell(r.node, history.Forever).observe(place, d.End-r.at)

@@ -107,7 +107,7 @@ func (s *script) refuse(id container.ID, why container.Refusal) {
 }
 
 func (s *script) start(id container.ID, r grant.Resources) {
-	s.scheduler.Arrived(s.now, string(id), r)
+	s.scheduler.Arrived(s.now, string(id), r, 0, 0)
 	s.ask(id, string(id), r)
 	s.admit(id)
 }

@@ -45,6 +45,7 @@ type summaryData struct {
 	Cells   [][]cell
 	Points  []point
 	Sizes   []sizeCell
+	Jobs    []jobCell // Indexed as Run.Jobs.
 	Brokers *BrokerUse
 }
 
@@ -57,7 +58,7 @@ type sizeCell struct {
 
 func newSummary(run *history.Run) *Summary {
 	d := summaryData{
-		Version: summaryVersion, Run: run, Cells: make([][]cell, len(run.Groups)+1),
+		Version: summaryVersion, Run: run, Cells: make([][]cell, len(run.Groups)+1), Jobs: make([]jobCell, len(run.Jobs)),
 		Points: make([]point, (run.Duration+pointLength(run)-1)/pointLength(run)),
 	}
 	for i := range d.Cells {
@@ -86,6 +87,9 @@ func (s *Summary) Merge(other *Summary) error {
 	}
 	if o.Schedulers > 0 {
 		d.Brokers = o.Brokers
+	}
+	for i := range o.Jobs {
+		d.Jobs[i].merge(&o.Jobs[i])
 	}
 	for i := range o.Sizes {
 		d.addSize(&o.Sizes[i])
@@ -180,6 +184,10 @@ func (d *summaryData) validate() error {
 	}
 	for i := range d.Sizes {
 		ok = ok && d.Sizes[i].Wait.valid()
+	}
+	ok = ok && len(d.Jobs) == len(d.Run.Jobs)
+	for i := range d.Jobs {
+		ok = ok && d.Jobs[i].Turnaround.valid()
 	}
 	for _, v := range d.Findings.Examples {
 		ok = ok && v.Node >= 0 && v.Node < d.Run.Nodes()

@@ -22,8 +22,8 @@ func (t *turnarounds) arrive(name string, arrival task) {
 	}
 }
 
-// event takes an event of the scheduler. If that is a task's first success, it returns the task.
-func (t *turnarounds) event(e *history.Event) (arrival task, succeeded bool) {
+// event takes an event of the scheduler. If that is a task's first success, or a kill of it, it returns the task.
+func (t *turnarounds) event(e *history.Event) (arrival task, succeeded, killed bool) {
 	switch e.Kind {
 	case history.Requested:
 		t.attempts[e.ID] = e.Task
@@ -34,11 +34,17 @@ func (t *turnarounds) event(e *history.Event) (arrival task, succeeded bool) {
 	case history.Settled:
 		name := t.attempts[e.ID]
 		delete(t.attempts, e.ID)
-		if arrived, waits := t.arrived[name]; waits && e.Reason == container.Exited && e.ExitCode == 0 {
+		switch arrived, waits := t.arrived[name]; {
+		case !waits || e.Refusal != 0:
+		case e.Reason != container.Exited:
+			arrived.kills++
+			t.arrived[name] = arrived
+			return arrived, false, true
+		case e.ExitCode == 0:
 			delete(t.arrived, name)
-			return arrived, true
+			return arrived, true, false
 		}
 	default:
 	}
-	return task{}, false
+	return task{}, false, false
 }

@@ -48,7 +48,7 @@ func TestATurnaroundLastsFromArrivalUntilSuccessOrTheRunsEnd(t *testing.T) {
 	} {
 		r := judged(func(s *script) {
 			s.until(40 * sec)
-			s.scheduler.Arrived(s.now, "task", size(1, 1))
+			s.scheduler.Arrived(s.now, "task", size(1, 1), 0, 0)
 			c.play(s)
 		})
 		equal(t, name+": turnaround", r.Turnaround, Time{c.want, c.want, c.want, 1})

@@ -25,7 +25,6 @@ import (
 	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/lab/kit/reserve"
 	"sublet.example/sublet/internal/lab/scenario"
-	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
@@ -58,7 +57,7 @@ type Options struct {
 	Broker func(*server.Options)
 	// History, if set, takes the nodes' own records.
 	History  history.Sink
-	MaxLease time.Duration // Of the brokers, which wait that long after a restore.
+	MaxLease time.Duration // Of the ledger, which waits that long after a restore. Zero means 30 s.
 }
 
 // Cluster is a running cluster. It has no scheduler.
@@ -98,7 +97,7 @@ func Start(tb testing.TB, options Options) *Cluster {
 			c.Members = append(c.Members, member.Peer{Name: p.name, Address: address(2*i + 1)})
 		}
 	}
-	_, err = member.Found(c.servers[0].dir, c.servers[0].name, c.Members)
+	_, err = member.Found(c.servers[0].dir, c.servers[0].name, c.Members, c.options.MaxLease)
 	c.must(err)
 	for i := range n {
 		c.Restart(i)
@@ -139,7 +138,7 @@ func (c *Cluster) Restart(broker int) {
 	p := c.servers[broker]
 	options := server.Options{
 		Name: p.name, Listener: c.listen(p, c.Brokers[broker]), Credentials: c.CA.Credentials(pki.Broker, p.name),
-		Members: c.Members, Dial: p.gate.Dial, Logger: slog.New(slog.DiscardHandler), MaxLease: c.options.MaxLease,
+		Members: c.Members, Dial: p.gate.Dial, Logger: slog.New(slog.DiscardHandler),
 	}
 	if c.options.Broker != nil {
 		c.options.Broker(&options)
@@ -199,7 +198,7 @@ func (c *Cluster) Restore(backup io.Reader) {
 	}
 	saved, err := member.ReadBackup(backup)
 	c.must(err)
-	_, err = member.Restore(c.servers[0].dir, c.servers[0].name, c.Members, saved, cmp.Or(c.options.MaxLease, ledger.MaxLease))
+	_, err = member.Restore(c.servers[0].dir, c.servers[0].name, c.Members, saved)
 	c.must(err)
 	for i := range c.servers {
 		c.Restart(i)

@@ -48,6 +48,9 @@ func (c *conn) Read(p []byte) (int, error) {
 // Notify implements [netpoll.Notifier], while reading is straight.
 func (c *conn) Notify(f func()) bool { return c.in.Load() == nil && netpoll.Notify(c.Conn, f) }
 
+// HungUp implements [netpoll.Prober], while the program can hear.
+func (c *conn) HungUp() bool { return hears(c.gate.conditions()) && netpoll.HungUp(c.Conn) }
+
 func (c *conn) Write(p []byte) (int, error) {
 	if c.out.Load() == nil {
 		if now := c.gate.conditions(); !now.Mute && !now.spoils() {

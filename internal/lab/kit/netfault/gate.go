@@ -46,6 +46,8 @@ func (c Conditions) carries(size int) bool { return c.Largest == 0 || size <= c.
 // Gate applies Conditions to every connection that was made through it. The zero Gate is healthy, and a connection
 // that has never met a fault pays only an atomic load for each call.
 type Gate struct {
+	From net.Addr // The address from which it dials. Optional.
+
 	mu      sync.Mutex // Orders the calls of Set, and the making of changed.
 	changed chan struct{}
 	now     atomic.Pointer[Conditions]
@@ -99,7 +101,7 @@ func (g *Gate) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if now := g.conditions(); !open || !sleep(ctx.Done(), now.Delay+now.resending(redialAfter)+now.resending(redialAfter)) {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: ctx.Err()}
 	}
-	raw, err := new(net.Dialer).DialContext(ctx, network, address)
+	raw, err := (&net.Dialer{LocalAddr: g.From}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

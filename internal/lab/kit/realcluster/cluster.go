@@ -89,9 +89,11 @@ func (c *Cluster) startSchedulers(store string) (addresses string) {
 		listen = append(listen, fmt.Sprint("127.0.0.1:", port+i))
 		replicas = append(replicas, fmt.Sprint("queue", i, "=", listen[i]))
 	}
+	key := filepath.Join(c.t.TempDir(), "secrets.key")
+	must(c.t, os.WriteFile(key, []byte(strings.Repeat("5e", 32)), 0o600))
 	for i, address := range listen {
 		name := fmt.Sprint("queue", i)
-		c.schedulers[name] = serve(c.t, name, []string{"SUBLET_STORE=" + store}, "scheduler", "--certs", c.CA.Folder(pki.Scheduler, name, "default"),
+		c.schedulers[name] = serve(c.t, name, []string{"SUBLET_STORE=" + store, "SUBLET_SECRETS_KEY=" + key}, "scheduler", "--certs", c.CA.Folder(pki.Scheduler, name, "default"),
 			"--brokers", c.Brokers[0], "--data", c.t.TempDir(), "--listen", address, "--replicas", strings.Join(replicas, ","), "--metrics=127.0.0.1:0")
 	}
 	return strings.Join(listen, ",")
@@ -103,7 +105,7 @@ func StartAgent(t *testing.T, c *benchtest.Cluster, name string, node *linuxtest
 	return serve(t, name, nil, append([]string{
 		"agent", "run", "--certs", c.CA.Folder(pki.Node, name), "--brokers", c.Brokers[0], "--metrics=", "--disk-reserve=0",
 		"--cgroup-parent", node.Path, "--cgroup-name", node.Scope.Name, "--cpus", node.Scope.CPUs, "--memory", fmt.Sprint(int64(node.Scope.Memory)),
-		"--state-dir", node.StateDir, "--run-dir", node.RunDir,
+		"--state-dir", node.StateDir, "--run-dir", node.RunDir, "--scratch-disk", fmt.Sprint(int64(node.Containers.Volume.Exactly)),
 	}, flags...)...)
 }
 

@@ -76,7 +76,7 @@ func Run(tb testing.TB, names ...string) *Cluster {
 
 // Found founds a new cluster, starts its members, and waits until all are up to date.
 func (c *Cluster) Found() {
-	_, err := member.Found(c.Dir(c.Names[0]), c.Names[0], c.Peers())
+	_, err := member.Found(c.Dir(c.Names[0]), c.Names[0], c.Peers(), 0)
 	c.must(err)
 	c.Start(c.Names...)
 	c.Settle()

@@ -114,8 +114,7 @@ func (d *Driver) sweep() {
 			d.work.Go(func() { d.complain(control.Destroy(d.at.Batch.Leaf(name), d.at.Dying)) })
 		}
 	}
-	ids, _ := rundir.ListIDs(d.cfg.scratch("")) // Open has just made the folder.
-	for _, id := range ids {
+	for _, id := range d.disk.List() {
 		if i := d.byID[id]; i == nil || i.tidy == nil {
 			d.work.Go(func() { d.removeScratch(id) })
 		}

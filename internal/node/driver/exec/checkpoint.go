@@ -22,9 +22,10 @@ var agentBegan = container.UnixMilli(time.Now().UnixMilli())
 // checkpoint takes the zero End while the container runs. This agent knows of no lapse from before it began.
 func (d *Driver) checkpoint(t *task, end container.End) output.Checkpoint {
 	unseen := end.Reason == container.LeaseExpired || end.Usage.Ended != 0 && end.Usage.Ended < agentBegan
-	return output.Checkpoint{Store: d.cfg.Store, Range: t.record.IDRange, Dir: filepath.Join(d.cfg.scratch(t.ID), scratch.CheckpointDir), Attempt: store.Attempt{
-		Pool: t.record.Pool, Key: t.record.CheckpointKey, ID: t.ID, Generation: t.record.Generation,
-		Lapsed: func() bool { return unseen || d.cfg.Lapsed(t.Started) },
+	return output.Checkpoint{Store: d.cfg.Store, Range: t.record.IDRange, Dir: filepath.Join(d.disk.Path(t.ID), scratch.CheckpointDir), Attempt: store.Attempt{
+		Pool: t.record.Pool, Key: t.record.CheckpointKey, ID: t.ID,
+		Generation: max(1, t.record.Generation), // A record of 0.3.0 has none.
+		Lapsed:     func() bool { return unseen || d.cfg.Lapsed(t.Started) },
 	}}
 }
 

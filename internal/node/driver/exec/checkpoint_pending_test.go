@@ -38,9 +38,9 @@ func (s countingStore) KeepPending(_ context.Context, a store.Attempt) error {
 func TestAPendingObjectIsKeptForAsLongAsItsContainerRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		running, changed := newTask(Layout{}, record{ID: "running"}), make(chan struct{}, 1)
-		r := &Driver{suspect: make(chan struct{}, 1), live: liveSet{tasks: map[*task]*cgroup.OOMWatch{running: nil}}}
+		r := withDisk(t, &Driver{suspect: make(chan struct{}, 1), live: liveSet{tasks: map[*task]*cgroup.OOMWatch{running: nil}}})
 		s := countingStore{calls: new(atomic.Int64)}
-		r.cfg.Store, r.cfg.StoreChanged, r.cfg.StateDir = s, changed, t.TempDir()
+		r.cfg.Store, r.cfg.StoreChanged = s, changed
 		if err := r.restoreCheckpoint(running, &sandbox.Plan{Checkpoint: "/tmp/saved", UID: os.Getuid(), GID: os.Getgid()}, ""); err != nil {
 			t.Fatal(err)
 		}
@@ -65,7 +65,7 @@ func TestAnAttemptCountsAsLapsedUnlessThisAgentSawItsLeaseHold(t *testing.T) {
 		"killed by the keeper":    {end: container.End{Reason: container.LeaseExpired}, want: true},
 		"ended before this agent": {end: container.End{Reason: container.Drained, Usage: container.Usage{Ended: agentBegan - 1}}, want: true},
 	} {
-		r := new(Driver)
+		r := withDisk(t, new(Driver))
 		r.cfg.Lapsed = func(mono.Time) bool { return c.paused }
 		if got := r.checkpoint(newTask(Layout{}, record{ID: "c"}), c.end).Attempt.Lapsed(); got != c.want {
 			t.Errorf("%s: got %v", name, got)
@@ -74,10 +74,20 @@ func TestAnAttemptCountsAsLapsedUnlessThisAgentSawItsLeaseHold(t *testing.T) {
 }
 
 func TestARestoreThatOutlivedItsLeaseIsNoFaultOfTheStore(t *testing.T) {
-	r, task := new(Driver), newTask(Layout{RunDir: t.TempDir()}, record{ID: "c"})
-	r.cfg.Store, r.cfg.StateDir = failingStore{err: store.ErrSuperseded}, t.TempDir()
+	r, task := withDisk(t, new(Driver)), newTask(Layout{RunDir: t.TempDir()}, record{ID: "c"})
+	r.cfg.Store = failingStore{err: store.ErrSuperseded}
 	err := r.restoreCheckpoint(task, &sandbox.Plan{UID: os.Getuid(), GID: os.Getgid()}, "")
 	if end := task.State().End; err == nil || end.Reason != container.LeaseExpired {
 		t.Errorf("it gave %v, and ends as %+v", err, end)
 	}
+}
+
+// withDisk gives a Driver folders of its own.
+func withDisk(t *testing.T, r *Driver) *Driver {
+	r.at.RunDir, r.cfg.StateDir = t.TempDir(), t.TempDir()
+	if err := r.openDisk(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(r.disk.Close)
+	return r
 }

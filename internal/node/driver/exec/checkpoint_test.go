@@ -47,7 +47,7 @@ func TestTheNextAttemptWaitsWhileADiskHoldsUpTheSave(t *testing.T) {
 	calls := make(chan string, 10)
 	r.removals, r.cfg.Log = make(turnstile, 1), slog.New(slog.DiscardHandler)
 	r.cfg.Store, task.record.Checkpoint = pulseStore{calls: calls}, "/tmp/saved"
-	if err := cmp.Or(os.Mkdir(filepath.Join(r.cfg.scratch("c"), scratch.CheckpointDir), 0o700), os.WriteFile(task.Folder.Path(storedFile), nil, 0o600)); err != nil {
+	if err := cmp.Or(os.Mkdir(filepath.Join(r.disk.Path("c"), scratch.CheckpointDir), 0o700), os.WriteFile(task.Folder.Path(storedFile), nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	i := &instance{task: task, d: r, tidy: make(chan struct{})}
@@ -70,7 +70,7 @@ func TestACheckpointIsSavedThoughOtherFilesPassedTheScratchLimit(t *testing.T) {
 	r, task := exitedTask(t)
 	calls := make(chan string, 1)
 	r.cfg.Store, task.record.Checkpoint = pulseStore{fullStore{}, calls}, "/tmp/saved"
-	if err := os.Mkdir(filepath.Join(r.cfg.scratch("c"), scratch.CheckpointDir), 0o700); err != nil {
+	if err := os.Mkdir(filepath.Join(r.disk.Path("c"), scratch.CheckpointDir), 0o700); err != nil {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
@@ -110,7 +110,7 @@ func TestASaveOutlastsAStoreThatTakesNothing(t *testing.T) {
 		leaving, saved bool
 	}{"every write": {small: long, saved: true}, "large writes": {}, "a leaving agent's": {small: long, leaving: true}} {
 		r, task := exitedTask(t)
-		if err := os.Mkdir(filepath.Join(r.cfg.scratch("c"), scratch.CheckpointDir), 0o700); err != nil {
+		if err := os.Mkdir(filepath.Join(r.disk.Path("c"), scratch.CheckpointDir), 0o700); err != nil {
 			t.Fatal(err)
 		}
 		r.closing.Store(c.leaving)
@@ -136,8 +136,8 @@ func (s failingStore) RestoreCheckpoint(context.Context, store.Attempt, containe
 func TestAFailedRestoreNamesTheDiskOrTheStoreAndClosesTheNode(t *testing.T) {
 	for want, err := range map[string]error{"the store failed": unix.EIO, "the node's disk failed": store.OwnDiskError{Err: unix.EIO}} {
 		synctest.Test(t, func(t *testing.T) {
-			r := new(Driver)
-			r.cfg.Store, r.cfg.StateDir = failingStore{err: err}, t.TempDir()
+			r := withDisk(t, new(Driver))
+			r.cfg.Store = failingStore{err: err}
 			task := newTask(Layout{RunDir: t.TempDir()}, record{ID: "c"})
 			e := startFailed(r.restoreCheckpoint(task, &sandbox.Plan{UID: os.Getuid(), GID: os.Getgid()}, ""))
 			end := e.decide()

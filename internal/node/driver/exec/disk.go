@@ -4,6 +4,7 @@ package exec
 
 import (
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,7 +33,7 @@ func RunDiskWatchdog(runDir, stateDir string) {
 
 func (d *Driver) openDisk() (err error) {
 	cfg := d.at.scratchConfig(d.cfg.StateDir)
-	cfg.Launcher, cfg.Reserve = d.cfg.Launcher, d.cfg.DiskReserve
+	cfg.Launcher, cfg.Reserve, cfg.Volume, cfg.Floor = d.cfg.Launcher, d.cfg.DiskReserve, d.cfg.Volume, d.cfg.DiskFloor
 	d.disk, err = scratch.Open(cfg)
 	d.inputs = d.openInputs()
 	d.scratch.Disk, d.scratch.Bound = d.disk, d.cfg.Scratch
@@ -45,7 +46,7 @@ func (d *Driver) makeScratch(t *task) error {
 	err := t.unlessKilled(func() (err error) {
 		*made, err = d.disk.Make(t.ID)
 		if t.Doomed().Err() != nil {
-			_ = os.Remove(d.disk.Path(t.ID)) // The task may have been cleared away first.
+			_, _ = os.Remove(d.disk.Path(t.ID)), os.Remove(d.disk.Folder(t.ID)) // The task may have been cleared away first.
 		}
 		return err
 	})
@@ -88,8 +89,13 @@ func (d *Driver) scratchUsers() (users []scratch.User) {
 
 // EvictForDisk is [scratch.Guard.Evict].
 func (d *Driver) EvictForDisk(now scratch.Reading) (underWay bool) {
-	return d.scratch.Evict(now, d.scratchUsers)
+	return d.scratch.Evict(now, func() []scratch.User {
+		return slices.DeleteFunc(d.scratchUsers(), func(u scratch.User) bool { return now.OfVolume && !d.disk.OnVolume(u.ID) })
+	})
 }
+
+// Disk returns the watch on scratch space. Any goroutine may call it.
+func (d *Driver) Disk() *scratch.Disk { return d.disk }
 
 // HaltingForDisk is [scratch.Guard.Halting].
 func (d *Driver) HaltingForDisk() bool { return d.scratch.Halting() }

@@ -50,10 +50,11 @@ type Options struct {
 	StoreChanged <-chan struct{}
 	Pool         func() string // Returns the node's present pool. It may be nil.
 
-	PIDs     int         // For each container.
-	Scratch  grant.Bytes // For each container.
-	LogSize  grant.Bytes // For each stream of which only the tail is kept.
-	LogsKept grant.Bytes // For all containers that have ended.
+	PIDs     int            // For each container.
+	Scratch  grant.Bytes    // For each container.
+	Volume   scratch.Sizing // For all of them.
+	LogSize  grant.Bytes    // For each stream of which only the tail is kept.
+	LogsKept grant.Bytes    // For all containers that have ended.
 }
 
 // Config is how an agent runs containers.
@@ -64,6 +65,7 @@ type Config struct {
 	Launcher string // A program that calls [sandbox.Main] with its arguments, and [RunDiskWatchdog] if they ask for that.
 	// DiskReserve is the room on that disk below which the node gives up its batch.
 	DiskReserve grant.Bytes
+	DiskFloor   func() grant.Bytes // See [scratch.Config.Floor].
 	// MayStart is asked before a launcher starts, and again just before its command is let go.
 	// An error means that the node has had to be empty since the container was admitted, as it can while the agent is frozen or an image is pulled.
 	MayStart func(admitted mono.Time) error
@@ -93,10 +95,6 @@ func RemoveState(stateDir string) error {
 }
 
 func (c *Config) ends() string { return filepath.Join(c.StateDir, endsDir) }
-
-func (c *Config) scratch(id container.ID) string {
-	return filepath.Join(c.StateDir, scratchDir, string(id))
-}
 
 // Driver implements [control.Driver]. Only the Supervisor's goroutine may call Start, Recover, Doubt and Close.
 type Driver struct {
@@ -168,7 +166,7 @@ var _ control.Driver = (*Driver)(nil)
 
 // Open makes the driver's folders. The caller must be the node's only agent, and must have made the groups of the Layout.
 func Open(cfg Config) (*Driver, error) {
-	for _, dir := range []string{cfg.admitted(""), cfg.containers(), cfg.ends(), cfg.scratch("")} {
+	for _, dir := range []string{cfg.admitted(""), cfg.containers(), cfg.ends(), filepath.Join(cfg.StateDir, scratchDir)} {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return nil, err
 		}
@@ -215,6 +213,7 @@ func (d *Driver) Recover() ([]control.Instance, error) {
 func (d *Driver) startGuards() {
 	var ctx context.Context
 	ctx, d.stop = context.WithCancel(context.Background())
+	d.network.Resume(ctx)
 	if d.cfg.Store != nil {
 		d.suspect <- struct{}{} // A store that is wrongly set shows at once.
 		d.guards.Go(func() { d.doubtStore(ctx) })

@@ -35,7 +35,7 @@ type evidence struct {
 
 	oom    cgroup.OOM
 	pids   pidShortage
-	cutOff bool // The node broke its connections.
+	cutOff bool // The node broke its connections, or could make none.
 
 	// These are known only of a command that ended by itself.
 	unkept    error // Why its output is not known to be kept, or what it sent not known to have arrived.
@@ -87,7 +87,7 @@ func (e *evidence) verdict() container.End {
 	case !e.endedByItself():
 		return e.interrupted()
 	case e.cutOff && e.Code != 0:
-		return withCode(nodeFault(errors.New("it failed after the node's network gateway had died, or had reset its connections as too many of them stalled")), e.Code)
+		return withCode(nodeFault(errors.New("it failed while the node did not forward its packets; `sublet doctor` there checks that")), e.Code)
 	case e.unkept != nil:
 		return withCode(e.resultLost(), killedCode)
 	}
@@ -181,6 +181,10 @@ func (e *evidence) resultLost() container.End {
 	switch {
 	case e.killed == nil && e.stoodStill(e.unkept):
 		return stoodStill
+	case e.killed == nil && errors.Is(e.unkept, output.ErrNoRoom):
+		end := nodeFault(e.unkept)
+		end.Cause = container.CauseFilledDisk
+		return end
 	case e.killed == nil:
 		return nodeFault(e.unkept)
 	case e.killed.Reason == container.NodeFault:
@@ -200,7 +204,8 @@ func (e *evidence) exit() container.End {
 	}
 	if e.leftovers.Unfinished && defect.Cause == 0 {
 		defect.Cause = container.CauseOutputStillOpen
-		defect.Detail = "a process was not done a minute after the command, so its output may not be whole; have the command wait for it, or end it"
+		defect.Detail = "a process was not done a minute after the command, so its output may not be whole; have the command wait for it or kill it, or set the label " +
+			container.LeftoversLabel + "=" + container.LeftoversKilled
 	}
 	var details []string
 	if e.Code == 0 && defect.Cause != 0 { // The code is not left at 0, for a client that looks at nothing else.

@@ -80,8 +80,8 @@ func TestEvidenceGivesOneEnd(t *testing.T) {
 		"it was refused a PID":                {evidence{Outcome: exit(0), pids: refusedPID}, "node_fault 0", "PIDs", false},
 		"it failed while PIDs were short":     {evidence{Outcome: exit(2), pids: maybeRefusedPID}, "node_fault 2", "PIDs", false},
 		"it succeeded while PIDs were short":  {evidence{Outcome: exit(0), pids: maybeRefusedPID}, "exited 0", "", false},
-		"it failed after the gateway died":    {evidence{Outcome: exit(7), cutOff: true}, "node_fault 7", "gateway", false},
-		"it succeeded after the gateway died": {evidence{Outcome: exit(0), cutOff: true}, "exited 0", "", false},
+		"it failed with no network":           {evidence{Outcome: exit(7), cutOff: true}, "node_fault 7", "did not forward", false},
+		"it succeeded with no network":        {evidence{Outcome: exit(0), cutOff: true}, "exited 0", "", false},
 
 		"the disk lost its output":       {evidence{Outcome: exit(0), unkept: errNoDisk}, "node_fault 137", "no disk", false},
 		"the store did not take it":      {evidence{Outcome: exit(0), unkept: errNoStore}, "node_fault 137", "the store failed: no bucket", true},

@@ -178,16 +178,16 @@ func (d *Driver) removeScratch(id container.ID) {
 			d.slowRemovals.Add(-1)
 		}
 	}()
-	dir, began := d.cfg.scratch(id), time.Now()
+	dir, began := d.disk.Folder(id), time.Now()
 	leave := func() bool { return d.closing.Load() && time.Since(began) > closeWithin } // The next agent goes on with it.
 	if scratch.HasImage(dir) && d.cfg.Access.Images != nil {
 		if err := d.cfg.Access.Images.Release(context.Background(), id); err != nil {
 			// An empty folder stays, so that the next agent tries again.
-			d.complain(errors.Join(err, scratch.Remove(dir, leave), os.MkdirAll(filepath.Join(dir, scratch.UpperDir), 0o700)))
+			d.complain(errors.Join(err, d.disk.Remove(id, leave), os.MkdirAll(filepath.Join(dir, scratch.UpperDir), 0o700)))
 			return
 		}
 	}
-	d.complain(scratch.Remove(dir, leave))
+	d.complain(d.disk.Remove(id, leave))
 }
 
 func (i *instance) Forget() {

@@ -51,7 +51,7 @@ func (d *Driver) Exec(id container.ID, command host.ExecCommand) (*host.ExecProc
 	warned := t.Folder.Has(string(rundir.Warned))
 	ctx, kill := context.WithCancel(context.Background())
 	process, err := d.launcher.Join(ctx, &sandbox.Running{
-		Waiter: t.waiter, PID: t.record.PID, Scratch: d.cfg.scratch(id), Status: t.status(), UID: t.record.UID, Group: t.Group, Parent: t.Parent,
+		Waiter: t.waiter, PID: t.record.PID, Scratch: d.disk.Folder(id), Status: t.status(), UID: t.record.UID, Group: t.Group, Parent: t.Parent,
 	}, command)
 	if err != nil {
 		kill()

@@ -21,8 +21,8 @@ import (
 )
 
 // A task is its command, but a process that the command leaves behind may still have output in hand, as after `exec > >(tee log)`.
-// So the waiter gives no exit code until every process is gone, and those that stay too long are killed. The exit then stands
-// only if they were idle, and none had a named output open for writing.
+// So the waiter gives no exit code until every process is gone. A detached daemon that holds no output open is killed, and the
+// exit stands. Anything else that outlasts the minute fails the task, since nothing tells what a sleeping process will write.
 
 const (
 	leftoverLook = 250 * time.Millisecond
@@ -42,7 +42,7 @@ type leftovers struct {
 	Names      []string // Of the first mostListed.
 	More       bool     `json:",omitempty"` // There were others.
 	OpenOutput string   `json:",omitempty"` // A named output that one of them had open for writing.
-	Unfinished bool     `json:",omitempty"` // They were not known to be idle.
+	Unfinished bool     `json:",omitempty"` // They outlasted their minute.
 }
 
 // String is for an end's detail.
@@ -107,16 +107,11 @@ type leftoverLooker struct {
 	files int // Read so far.
 	// outputs is the named outputs, once all have been found. Every process sees the same, since none can change its root.
 	outputs map[proc.Inode]string
-	written map[proc.Inode]unix.StatxTimestamp // The last change of each that has been found.
-	fresh   bool                               // One of those may be within leftoverGrace.
+	fresh   bool // One of those may be within leftoverGrace.
 }
 
 func (l *leftoverLooker) addOutput(names map[proc.Inode]string, file unix.Statx_t, name string) {
 	names[proc.InodeInStatx(file)] = name
-	if l.written == nil {
-		l.written = map[proc.Inode]unix.StatxTimestamp{}
-	}
-	l.written[proc.InodeInStatx(file)] = file.Ctime
 	l.fresh = l.fresh || l.clock.mayBeSince(time.Unix(file.Ctime.Sec, int64(file.Ctime.Nsec)), time.Now().Add(-leftoverGrace))
 }
 
@@ -131,11 +126,6 @@ func (l *leftoverLooker) timeIsUp(heldUp bool) bool {
 	if l.record.KillLeftovers {
 		l.leftFor += leftoverLook
 		return l.leftFor > leftoverLook
-	}
-	if l.halfway == nil && l.leftFor >= leftoverLimit/2 {
-		if l.halfway = l.activity(); l.halfway != nil {
-			l.leftFor = leftoverLimit / 2
-		}
 	}
 	if heldUp {
 		l.leftFor += leftoverLook / heldUpSlowing
@@ -161,18 +151,21 @@ func (l *leftoverLooker) leftoverPIDs() ([]int, error) {
 	}), err
 }
 
-// onlyIdleDaemons reports whether a longer wait is unlikely to bring more output.
+// onlyIdleDaemons leaves out what an exec has left behind, since its output is not the task's. It takes a daemon to be in a session
+// whose leader has outlived the command. One whose leader has exited may have been made for the command, or for a script that it ran.
 func (l *leftoverLooker) onlyIdleDaemons() bool {
 	pids, err := l.Group.Processes()
-	return err == nil && l.areIdleDaemons(pids)
-}
-
-// areIdleDaemons takes a daemon to be in a session whose leader has outlived the command. One whose leader has exited may have
-// been made for the command, or for a script that it ran.
-func (l *leftoverLooker) areIdleDaemons(pids []int) bool {
+	if err != nil {
+		return false
+	}
+	execs := l.status().ExecSessions()
 	var daemons []int
 	for _, pid := range pids {
-		if leader, _ := unix.Getsid(pid); leader != l.waiterPID() && slices.Contains(pids, leader) { // One that has gone has none.
+		leader, _ := unix.Getsid(pid) // One that has gone has none.
+		if slices.Contains(execs, leader) {
+			continue
+		}
+		if leader != l.waiterPID() && slices.Contains(pids, leader) {
 			daemons = append(daemons, pid)
 		} else if status, there := proc.ReadStatus(pid); there && !status.Root {
 			return false
@@ -237,33 +230,16 @@ func (l *leftoverLooker) openForWriting(pid int, files map[proc.Inode]string) (s
 	return "", nil
 }
 
-// sentence ends a wait. The first that runs its whole length kills only what is idle, if the rest are filters, which then have a wait of their own.
+// sentence writes down what the leftovers are. It stops them first, so that none opens an output behind the look.
 func (l *leftoverLooker) sentence() error {
-	overstayed := l.leftFor >= leftoverLimit
-	if overstayed && !l.Folder.Has(idlersFile) {
-		if idle := l.idle(); len(idle) > 0 {
-			proc.SignalMembers(l.Group, unix.SIGSTOP, idle)
-			err := l.note(idlersFile, idle, false)
-			if err == nil {
-				proc.SignalMembers(l.Group, unix.SIGKILL, idle)
-			}
-			l.leftFor = 0
-			return err
-		}
-	}
 	proc.SignalGroup(l.Group, unix.SIGSTOP, l.waiterPID())
 	pids, err := l.leftoverPIDs()
 	if err != nil {
 		return err
 	}
-	return l.note(leftoversFile, pids, overstayed && len(pids) > 0)
-}
-
-// note writes down what some leftovers are. They must be stopped, so that none opens an output behind the look.
-func (l *leftoverLooker) note(file string, pids []int, unfinished bool) (err error) {
 	l.outputs = nil // One may have been replaced before the stop.
 	left := l.killedLeftovers()
-	left.Version, left.Unfinished = rundir.Version, unfinished
+	left.Version, left.Unfinished = rundir.Version, l.leftFor >= leftoverLimit && len(pids) > 0
 	for _, pid := range pids {
 		if left.More && (left.OpenOutput != "" || len(l.record.Outputs) == 0) {
 			break
@@ -283,7 +259,7 @@ func (l *leftoverLooker) note(file string, pids []int, unfinished bool) (err err
 			}
 		}
 	}
-	return rundir.CreateJSON(l.Folder.Path(file), left)
+	return rundir.CreateJSON(l.Folder.Path(leftoversFile), left)
 }
 
 // killedLeftovers returns what the looks before their kills found.

@@ -20,17 +20,20 @@ import (
 type Network interface {
 	// Open comes first. Any process that the Network needs runs in group, as user.
 	Open(group cgroup.Group, user sandbox.User, log *slog.Logger)
-	// Enclose calls start on a thread that is in a new network namespace. Release must follow, also after an error.
-	Enclose(path string, start func() (*proc.Process, error)) (*proc.Process, error)
-	// Adopt takes on a container that an earlier agent enclosed, with a nil waiter if it has exited. All come before any Release.
+	// Adopt takes on a container that an earlier agent enclosed, with a nil waiter if it has exited.
 	Adopt(path string, waiter *proc.Process)
+	// Resume follows the last Adopt, and comes before all the rest. The Network changes the node by itself only until ctx ends.
+	Resume(ctx context.Context)
+	// Prepare gives a container a network namespace, and returns the contents of its resolv.conf and hosts, by those names.
+	// Release must follow, also after an error.
+	Prepare(path string) (nameFiles map[string]string, err error)
+	// Enclose calls start on a thread that is in that namespace.
+	Enclose(path string, start func() (*proc.Process, error)) (*proc.Process, error)
 	// AwaitDelivery returns nil once all that a container sent before its exit has arrived, or its destination would not take it.
 	AwaitDelivery(ctx context.Context, path string) error
-	// Release lets go of a container that has ended, and reports whether the node broke its connections. What one that
+	// Release lets go of a container that has ended, and reports whether the node broke its connections, or could make none. What one that
 	// was killed still had under way is dropped.
 	Release(path string, killed bool) (cutOff bool)
-	// NameFiles returns the contents of a container's resolv.conf and hosts, by those names.
-	NameFiles() map[string]string
 	// Close is called only once there are no containers.
 	Close()
 }
@@ -49,7 +52,8 @@ func (nodeNetwork) Open(cgroup.Group, sandbox.User, *slog.Logger) {}
 func (nodeNetwork) Adopt(string, *proc.Process)                   {}
 func (nodeNetwork) AwaitDelivery(context.Context, string) error   { return nil }
 func (nodeNetwork) Release(string, bool) bool                     { return false }
-func (nodeNetwork) NameFiles() map[string]string                  { return nil }
+func (nodeNetwork) Resume(context.Context)                        {}
+func (nodeNetwork) Prepare(string) (map[string]string, error)     { return nil, nil } //nolint:nilnil // It has the node's files.
 func (nodeNetwork) Close()                                        {}
 
 // awaitDelivery holds back the end of a command that has exited until what it sent has arrived. Meanwhile the container
@@ -72,7 +76,7 @@ func (d *Driver) release(t *task, e *evidence) (cutOff bool) {
 
 // The groups beside batch's.
 const (
-	GatewaySuffix = "-gateway"
+	GatewaySuffix = "-gateway" // The Network's.
 	ProbeSuffix   = "-probe"
 )
 

@@ -10,6 +10,8 @@ import (
 
 // Ports chooses the ports on which containers accept connections. It is safe for concurrent use.
 type Ports interface {
+	// CheckPorts says why no container can have any for now. It does not wait.
+	CheckPorts() error
 	// Reserve returns the variables that tell a container its ports. It comes before [Network.Enclose], with the same path.
 	Reserve(path string, names []string) (env map[string]string, err error)
 }

@@ -22,11 +22,15 @@ func (d *Driver) attach(t *task, log *output.Log) error {
 }
 
 func (d *Driver) files(t *task) output.Files {
-	return output.Files{
+	files := output.Files{
 		Scratch: d.disk.Path(t.ID), Named: t.record.Outputs, Pack: t.record.PackOutputs,
 		Checkpoint: t.record.Checkpoint, Message: t.record.Message, MaxSize: d.cfg.Scratch,
 		Mounts: t.record.Mounts,
 	}
+	if d.disk.OnVolume(t.ID) {
+		files.Spare = d.disk.Spare
+	}
+	return files
 }
 
 // seal is [output.Log.Seal].

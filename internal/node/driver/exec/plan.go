@@ -6,8 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,13 +13,16 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/sandbox"
-	"sublet.example/sublet/internal/node/scratch"
 )
 
 // plan gathers what the launcher needs, and fetches the image.
 func (d *Driver) plan(t *task, spec *container.Spec, user sandbox.User) (*sandbox.Plan, error) {
+	nameFiles, err := d.network.Prepare(t.Folder.Path(networkFile))
+	if err != nil {
+		return nil, err
+	}
 	p := &sandbox.Plan{
-		Scratch: d.cfg.scratch(t.ID), Cgroups: t.Group.Mounts(d.at.Batch), NameFiles: d.network.NameFiles(),
+		Scratch: d.disk.Folder(t.ID), Cgroups: t.Group.Mounts(d.at.Batch), NameFiles: nameFiles,
 		UserName: user.Name, UID: user.UID, GID: user.GID,
 		Argv: slices.Concat(spec.Command, spec.Args), Dir: spec.Dir, Files: withSecretsMarked(spec), Syscalls: d.cfg.Access.Syscalls,
 	}
@@ -35,7 +36,7 @@ func (d *Driver) plan(t *task, spec *container.Spec, user sandbox.User) (*sandbo
 		p.SetView(d.cfg.View)
 	} else {
 		// The folder is made first: it tells whoever cleans up that there may be an image to release.
-		if err := t.unlessKilled(func() error { return os.MkdirAll(filepath.Join(p.Scratch, scratch.UpperDir), 0o755) }); err != nil {
+		if err := t.unlessKilled(func() error { return d.disk.MakeUpper(t.ID) }); err != nil {
 			return nil, sandbox.NodeFault(err)
 		}
 		image, err := d.cfg.Access.Images.Prepare(t.Doomed(), t.ID, spec)

@@ -18,6 +18,10 @@ func (d *Driver) offersNetwork(spec *container.Spec) error {
 	}
 	if len(spec.Ports) > 0 && d.cfg.Ports == nil {
 		return fmt.Errorf("a %w", container.ItsPort)
+	} else if len(spec.Ports) > 0 {
+		if err := d.cfg.Ports.CheckPorts(); err != nil {
+			return fmt.Errorf("a %w, since %w", container.ItsPort, err)
+		}
 	}
 	return nil
 }

@@ -133,7 +133,7 @@ func (d *Driver) runTrial(ctx context.Context) error {
 	t := newTask(d.at, first)
 	t.Group, t.Folder = d.at.Batch.Leaf(d.at.besideBatch(ProbeSuffix)), rundir.Folder(filepath.Join(d.at.RunDir, "probe"))
 	clean := func() error {
-		return errors.Join(t.Group.Remove(), os.RemoveAll(string(t.Folder)), os.RemoveAll(d.cfg.scratch(probeID)))
+		return errors.Join(t.Group.Remove(), os.RemoveAll(string(t.Folder)), d.disk.Remove(probeID, func() bool { return false }))
 	}
 	if err := clean(); err != nil { // An agent may have died in the middle of a probe.
 		return err

@@ -58,7 +58,7 @@ const (
 	usageFile     = "usage"     // A memoryTime.
 	storedFile    = "stored"    // Empty, and there once its output is in the store.
 	leftoversFile = "leftovers" // The leftovers, written before they are killed.
-	idlersFile    = "idlers"    // The same, of those that are killed first for being idle.
+	idlersFile    = "idlers"    // The same, of those that an agent of 0.5.0 killed first. It is only read.
 )
 
 // record is what must outlive the agent that started a container. It holds no secret.

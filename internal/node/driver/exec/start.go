@@ -81,6 +81,10 @@ func (d *Driver) letGo(t *task, log *output.Log, p *sandbox.Plan) (*cgroup.OOMWa
 		w.Abort()
 		return oom, err
 	}
+	if err := t.unlessKilled(func() error { return d.disk.Show(t.ID, w.PID, w.Birth) }); err != nil {
+		w.Abort()
+		return oom, err
+	}
 	d.killIfLapsed(t)
 	if !t.Begin(w.PID, t.record.deadline()) {
 		w.Abort()

@@ -28,9 +28,8 @@ type task struct {
 
 	noLeftoversAt time.Duration // Its CPU time. Only [Driver.endLeftovers] touches it.
 
-	looking atomic.Bool   // Whoever sets it may touch leftFor and halfway.
+	looking atomic.Bool   // Whoever sets it may touch leftFor.
 	leftFor time.Duration // How long the processes that its command left behind have had.
-	halfway *activity     // Theirs, in the middle of that wait.
 
 	wholeAt atomic.Pointer[time.Time] // By then it had lost no process to the kernel's killer. Nil if no such time is known.
 	clock   *wallClock                // That of its files.

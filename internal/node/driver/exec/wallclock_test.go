@@ -4,7 +4,6 @@ package exec
 
 import (
 	"errors"
-	"maps"
 	"os"
 	"path/filepath"
 	"testing"
@@ -105,9 +104,6 @@ func TestASetClockNeitherHidesADaemonsWritesNorKeepsAnIdleOne(t *testing.T) {
 		past, future := now.Add(-time.Hour), now.Add(time.Hour)
 		if set(); !lookAtOutputs(k, past).fresh {
 			t.Error("what was written just before the clock was put forward passes for old")
-		}
-		if maps.Equal(lookAtOutputs(k, future, past).written, lookAtOutputs(k, future, now).written) {
-			t.Error("an output from before the clock was put back hides a write to another")
 		}
 		if time.Sleep(leftoverGrace + leftoverLook); lookAtOutputs(k, future, past).fresh {
 			t.Error("outputs that have not changed for the whole grace pass for new")

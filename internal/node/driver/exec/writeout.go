@@ -11,7 +11,7 @@ import (
 // WriteOut starts the writing of the dirty pages on each disk that containers can write to. The kernel would leave them for half a
 // minute, and has no call for one cgroup's alone.
 func (d *Driver) WriteOut() {
-	for _, dir := range append([]string{d.cfg.StateDir}, d.cfg.Shared...) {
+	for _, dir := range append(d.disk.Disks(), d.cfg.Shared...) {
 		d.WriteOutDiskOf(dir)
 	}
 }

@@ -34,8 +34,14 @@ type Kubernetes interface {
 	PodGroup(uid string) (cgroup.Group, bool)
 	// RunsOnce reports whether a pod is still wanted and restarts nothing. If so, lost names a container that will never have a result.
 	RunsOnce(uid string) (once bool, lost error)
+	// Waits returns those of a pod's containers that its status shows as waiting.
+	Waits(uid string) []Wait
+	// DiskLimits returns a pod's, as far as they are known.
+	DiskLimits(uid string) DiskLimits
 	// GiveNotice has the kubelet end a pod in its own time, with its preStop hooks and its stop signals.
 	GiveNotice(ctx context.Context, namespace, name, uid string, why container.End) error
+	// VouchForRuns notes on a pod that some runs of its containers have ended, unless it is being deleted or its status shows that.
+	VouchForRuns(ctx context.Context, uid string, ids []string) error
 	// RecordLastOutput puts the end of a killed pod's output in an event.
 	RecordLastOutput(ctx context.Context, namespace, name, uid, output string) error
 }

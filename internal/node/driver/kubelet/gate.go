@@ -32,6 +32,8 @@ type Sandbox struct {
 	Dir             string // The kubelet's folder for the pod.
 	LogDir          string
 	ShowsOutput     bool `json:",omitempty"` // See [lentpod.LastOutputAnnotation].
+	// Work is the role of each container whose exit can finish the pod. See [lentpod.WorkAnnotation].
+	Work map[string]lentpod.Role `json:",omitempty"`
 	// Volumes is the sources of the mounts that any of its containers so far could write to.
 	Volumes []string `json:",omitempty"`
 	// These two are empty if the pod shares the machine's.
@@ -46,6 +48,9 @@ type runtimeContainer struct {
 	TerminationLog string
 	PID            int    // Of its first process. Zero until it is about to start.
 	Birth          string // See [proc.BirthOf].
+	Code           *int32 `json:",omitempty"` // If the plugin has heard of its exit.
+
+	id string // The runtime's.
 }
 
 // ErrNotAdmitted is the refusal of a lent pod of which the node knows nothing.
@@ -129,6 +134,16 @@ func (g *Gate) Start(id string, pid int) error {
 		_ = replaceJSON(g.containerFile(id), c) // Without its PID, it is killed by its cgroup alone.
 	}
 	return nil
+}
+
+// Stopped notes the runtime's word of a container's exit code.
+func (g *Gate) Stopped(id string, code int32) error {
+	var c runtimeContainer
+	if err := rundir.ReadJSON(g.containerFile(id), &c, &c.Version); err != nil {
+		return err
+	}
+	c.Code = &code
+	return replaceJSON(g.containerFile(id), c)
 }
 
 // Slack is what the runtime must be made to add to each container's memory limit. [Gate.Tighten] takes it off again.

@@ -63,10 +63,21 @@ func (i *instance) Run() {
 	i.following.Go(i.follow)
 	go i.shapeUploads()
 	go tick.Every(i.alive, latchedEvery, i.killIfLatched)
+	if i.d.cfg.Kubernetes != nil {
+		go tick.Every(i.alive, waitsEvery, i.judgeWaits)
+		go i.boundDisk()
+		go i.vouchForRuns()
+	}
 }
 
 func (i *instance) fail(reason container.Reason, err error) {
 	i.Kill(container.End{Reason: reason, Detail: container.Clip(err.Error())})
+}
+
+// failWithNoResult is for a pod whose kubelet has said that it has none. Without the ticket, the kill can't find it finished.
+func (i *instance) failWithNoResult(err error) {
+	i.removeTicket()
+	i.fail(container.NodeFault, err)
 }
 
 func (i *instance) makeGroups() error {
@@ -141,31 +152,10 @@ func (i *instance) takenUp() bool {
 	return err == nil
 }
 
-// Notify has the pod deleted. A signal from here would skip its preStop hooks, and the kubelet would restart what exited on it.
-// While the API server can't be reached, the pod runs on unwarned until it is killed.
-func (i *instance) Notify(why container.End) error {
-	sandbox, ok := i.sandbox()
-	if !ok || i.d.cfg.Kubernetes == nil {
-		return errors.New("the pod has no container to give notice to")
-	}
-	if err := i.Folder.SetMark(rundir.Warned, why); err != nil {
-		return err
-	}
-	go func() {
-		offload.Within(logsWithin, func() { i.logs.open(sandbox.LogDir) })
-		for pause := time.Second; i.alive.Err() == nil; pause *= 2 {
-			err := i.d.cfg.Kubernetes.GiveNotice(i.alive, sandbox.Namespace, sandbox.Name, i.record.UID, why)
-			if err == nil || i.alive.Err() != nil {
-				return
-			}
-			i.d.cfg.Log.Warn("could not give a pod notice", "pod", sandbox.Namespace+"/"+sandbox.Name, "cause", err)
-			_ = mono.Sleep(i.alive, pause) // The loop sees why it ended.
-		}
-	}()
-	return nil
-}
-
 func (i *instance) Result() container.End {
+	if i.Folder.Has(finishedFile) { // The keeper may have killed it, before any look of this agent's.
+		i.finished.Store(i.glance())
+	}
 	i.gone()
 	i.following.Wait()
 	if m, ok := i.Folder.Mark(rundir.Ended); ok {
@@ -179,6 +169,8 @@ func (i *instance) Result() container.End {
 	end := killed.End
 	if end.Reason == container.Exited {
 		end = i.releasedEnd()
+	} else if i.Folder.Has(finishedFile) {
+		end = container.End{Reason: container.Exited, Detail: fmt.Sprintf("a kill (%v) found its work ended, so its status has the exit codes", end.Reason)}
 	}
 	sandbox, ran := i.sandbox()
 	if ran {
@@ -210,8 +202,12 @@ func (i *instance) Tidy(end container.End) {
 		i.d.complain(i.keepOutput(output))
 	}
 	i.AwaitCalm()
-	if end.Reason.Kill() { // Otherwise the node is not short, and the next pod may read the same image.
+	finished := i.Folder.Has(finishedFile)
+	if end.Reason.Kill() || finished { // Otherwise the node is not short, and the next pod may read the same image.
 		i.Group.ReclaimAll()
+	}
+	if finished && !i.d.cfg.Gated() { // A run that shares its PIDs may be between its two placeholders. removeStrays comes later.
+		return
 	}
 	i.d.complain(i.d.cfg.removeGroups(i.d.cfg.groupName(&i.record)))
 }

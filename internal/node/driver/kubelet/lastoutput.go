@@ -43,13 +43,13 @@ type heldLogs struct {
 func (h *heldLogs) open(logDir string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	dir := proc.OnHost(logDir)
 	if h.taken || logDir == "" {
 		return
 	}
 	if h.files == nil {
 		h.files = map[string]*os.File{}
 	}
-	dir := filepath.Join(proc.HostRoot, logDir)
 	names, _ := fs.Glob(os.DirFS(dir), "*/*.log")
 	for _, name := range names {
 		if f, err := os.Open(filepath.Join(dir, name)); err == nil {

@@ -15,7 +15,7 @@ const latchedEvery = 5 * time.Second
 // may wait for it for ever. The gate's own files can't tell: a plugin that thaws still answers calls that the runtime has given up on.
 func (i *instance) killIfLatched() {
 	if _, lost := i.runsOnce(); lost != nil {
-		i.fail(container.NodeFault, lost)
+		i.failWithNoResult(lost)
 	}
 }
 

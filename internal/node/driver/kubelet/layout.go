@@ -48,7 +48,11 @@ const (
 	// ticketFile is there while the pod's containers may start. The gate has the runtime mount it in each, which the runtime does only
 	// after the container has joined its cgroup. So a kill that removes it first misses no container, even if the plugin has just died.
 	// The runtime's error then has this name in it, and reads as that of the latch.
-	ticketFile    = lentpod.LatchPath
+	ticketFile = lentpod.LatchPath
+	// finishedFile is what the ticket becomes if the kill finds the pod finished. Only the first to take the ticket has looked at
+	// processes that nobody had signalled.
+	finishedFile  = "finished"
+	noticedFile   = "noticed"    // Empty, and there once the pod has been deleted to give it notice.
 	kubeletFile   = "kubelet"    // A link to the kubelet's own cgroup for the pod, once that has been seen.
 	sandboxFile   = "sandbox"    // The newest Sandbox.
 	containersDir = "containers" // A runtimeContainer for each that the gate has let through, named for the runtime's id.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +39,9 @@ type pod struct {
 	ooms    oomWatch
 	stop    sync.Once
 	stopped chan struct{} // Closed by the first Stop.
+
+	working  atomic.Int64           // A PID that kept the last look from finding it finished, or zero.
+	finished atomic.Pointer[ending] // As of the last look that found no kill by the kernel.
 }
 
 func (l Layout) newPod(r record) *pod {
@@ -64,23 +68,34 @@ func killMessage(why container.End) string {
 	return lentpod.KillMarker + why.Reason.String() + ": " + why.Detail
 }
 
-// Announce shuts the gate, and leaves the reason where the kubelet will find it. A container that has exited keeps its own message.
+// Announce shuts the gate, and leaves the reason where the kubelet will find it. A container that has exited keeps its own message,
+// and a pod that has finished keeps them all.
 func (p *pod) Announce(why container.End) {
-	_ = os.Remove(p.Folder.Path(ticketFile)) // Another process may have.
+	if why.Reason != container.Exited && p.finishedBefore(why) {
+		_ = os.Rename(p.Folder.Path(ticketFile), p.Folder.Path(finishedFile)) // Another process may have been first.
+	}
+	p.removeTicket()
 	if why.Reason != container.Exited {
 		offload.Within(messagesWithin, p.announce(why).Wait)
 	}
 }
 
+func (p *pod) removeTicket() {
+	_ = os.Remove(p.Folder.Path(ticketFile)) // Another process may have.
+}
+
+func isKernels(why container.End) bool {
+	return why.Reason == container.KernelOOM || why.Reason == container.OverMemory
+}
+
 // announce also stops each container's first process. A kill that can't wait for the frozen cgroup reaches processes one by one, and one
 // that saw its input end could exit with 0 before its own turn. The pod would then succeed.
 func (p *pod) announce(why container.End) *sync.WaitGroup {
-	byKernel := why.Reason == container.KernelOOM || why.Reason == container.OverMemory
-	work := new(sync.WaitGroup)
+	work, finished := new(sync.WaitGroup), p.Folder.Has(finishedFile)
 	for _, c := range p.containers() {
 		work.Go(func() { c.signal(unix.SIGSTOP) })
-		if exited := c.PID != 0 && unix.Kill(c.PID, 0) != nil; c.TerminationLog != "" && (byKernel || !exited) {
-			work.Go(func() { overwrite(filepath.Join(proc.HostRoot, c.TerminationLog), killMessage(why)) })
+		if c.TerminationLog != "" && !finished && (isKernels(why) || !c.isGone()) {
+			work.Go(func() { overwrite(proc.OnHost(c.TerminationLog), killMessage(why)) })
 		}
 	}
 	return work
@@ -105,7 +120,7 @@ func (p *pod) containers() (all []runtimeContainer) {
 	dir := p.Folder.Path(containersDir)
 	ids, _ := rundir.ListIDs(dir) // The cgroup's kill needs none of them.
 	for _, id := range ids {
-		var c runtimeContainer
+		c := runtimeContainer{id: string(id)}
 		if rundir.ReadJSON(filepath.Join(dir, string(id)), &c, &c.Version) == nil {
 			all = append(all, c)
 		}
@@ -133,7 +148,7 @@ func (p *pod) Stop() {
 func (p *pod) Wait() {
 	p.awaitKill()
 	for pause := time.Millisecond; p.populated(); pause = min(2*pause, lookEvery/10) {
-		_, _ = p.Group.Kill(), p.OwnDying.Kill() // In the order in which processes move. The next pass tries again.
+		_, _ = p.killGroup(), p.OwnDying.Kill() // In the order in which processes move. The next pass tries again.
 		time.Sleep(pause)
 	}
 	if sandbox, ok := p.sandbox(); ok && !p.released() {
@@ -141,7 +156,19 @@ func (p *pod) Wait() {
 	}
 }
 
-func (p *pod) populated() bool { return p.Group.Populated() || p.OwnDying.Populated() }
+func (p *pod) killGroup() error {
+	if p.Folder.Has(finishedFile) {
+		return killAllButPlaceholders(p.Group)
+	}
+	return p.Group.Kill()
+}
+
+func (p *pod) populated() bool {
+	if p.Folder.Has(finishedFile) {
+		return hasMoreThanPlaceholders(p.Group) || p.OwnDying.Populated()
+	}
+	return p.Group.Populated() || p.OwnDying.Populated()
+}
 
 // awaitKill returns once this process has begun to kill the pod, or another has finished. It begins a kill itself when the pod is over.
 func (p *pod) awaitKill() {
@@ -162,13 +189,16 @@ func (p *pod) look() (killedByAnother bool) {
 	if p.Folder.Has(string(rundir.Killed)) {
 		return !p.Folder.Has(ticketFile) && !p.populated()
 	}
+	finished := p.glance() // First, since the kernel counts a kill before it signals.
 	counts, err := p.Group.CountOOMs()
 	if err == nil {
 		if end, over := p.ooms.judge(counts, p.Request.Memory); over {
 			p.Kill(end)
 		}
 	}
-	p.killIfResultLost()
+	if p.Doomed().Err() == nil {
+		p.finished.Store(finished)
+	}
 	if p.released() {
 		end := container.End{Reason: container.Exited}
 		if notice, warned := p.Folder.Mark(rundir.Warned); warned {

@@ -8,24 +8,30 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
 
-	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/node/cgroup"
-	"sublet.example/sublet/internal/node/proc"
+	"sublet.example/sublet/internal/kube/lentpod"
 	"sublet.example/sublet/internal/node/rundir"
 )
 
 // containerd can lose the code of a container that exits while it is down, and the kubelet takes that for a failure. So where no
-// success is to be restarted, the gate notes which life of the runtime answers for each run, and lets no later life restart it.
+// success is to be restarted, the gate notes which life of the runtime answers for each run. A later life may restart it only once
+// the pod's status shows that it truly failed.
 
-const (
-	runPrefix = "run-"        // With a container's name, a link to the life of the runtime that answers for its last run.
-	lostFile  = "lost-result" // A link to the name of a container whose result is lost.
-)
+// runPrefix, with a container's name, is a link to the life of the runtime that answers for its last run.
+const runPrefix = "run-"
+
+// waitsEvery paces judgeWaits. A kubelet shows a refusal for some seconds, and then its own pause.
+const waitsEvery = time.Second
+
+// Wait is what a pod's status says of a container that the kubelet has yet to start.
+type Wait struct {
+	Container, Why string
+	FailedID       string // The runtime's for its last try, if that has an exit code of its own which is not 0.
+}
 
 // Runs is the runs of one of a pod's containers, as one life of the runtime sees them.
 type Runs struct {
@@ -44,93 +50,50 @@ func (r Runs) Know() error { return renameio.Symlink(r.life, r.link()) }
 // Failed notes that any runtime may restart the container.
 func (r Runs) Failed() error { return os.RemoveAll(r.link()) }
 
-// MayFollow says whether there may be another run. If the last may have succeeded unseen, it has the agent or the keeper end the pod.
+// has reports whether the gate let a container start.
+func (r Runs) has(id string) bool {
+	var c runtimeContainer
+	return rundir.ReadJSON(r.gate.containerFile(id), &c, &c.Version) == nil && c.PID != 0
+}
+
+// Stopped takes the runtime's word of an exit. The runtime also says that of a container which the gate has refused, and which is no run.
+func (r Runs) Stopped(id string, code int32) error {
+	switch {
+	case !r.has(id):
+		return nil
+	case code != 0:
+		return r.Failed()
+	}
+	return r.Know()
+}
+
+// MayFollow says whether there may be another run yet. The kubelet shows a refusal beside the last run's end, for the agent to judge.
 func (r Runs) MayFollow() error {
 	switch life, err := os.Readlink(r.link()); {
 	case life == r.life, errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
 		return err
-	}
-	return errors.Join(errors.New(killMessage(lostResult(r.name))), renameio.Symlink(r.name, r.gate.folder.Path(lostFile)))
-}
-
-func lostResult(name string) container.End {
-	return container.End{Reason: container.NodeFault, Detail: fmt.Sprintf("container %s has no result, since the runtime restarted at its exit; it may have succeeded", name)}
-}
-
-func (p *pod) killIfResultLost() {
-	if name, err := os.Readlink(p.Folder.Path(lostFile)); err == nil {
-		p.Kill(lostResult(name))
+	default:
+		return errors.New(inDoubt(life))
 	}
 }
 
-// Run is a run of a container that must not run again once it has succeeded.
-type Run struct {
-	ID     string // The runtime's.
-	scope  cgroup.Group
-	pid    int // Of its first process.
-	logDir string
+// inDoubt names the life, so that a status from an earlier outage says nothing of this one.
+func inDoubt(life string) string {
+	return fmt.Sprintf("%sthe restart waits for the last run's result, since that run's runtime (%s) is gone", lentpod.KillMarker, life)
 }
 
-// Running returns the runs that are in scopes of systemd's. runc stops a scope, with all that is in it, as it removes the container.
-// With the cgroupfs driver, a stray process would make that removal fail.
-func (l Layout) Running() (all []Run) {
-	ids, _ := rundir.ListIDs(l.pods()) // What can't be read is left to [Runs.MayFollow].
-	for _, id := range ids {
-		r, err := l.readRecord(id)
-		if err != nil {
-			continue
-		}
-		g := l.gate(&r)
-		var sandbox Sandbox
-		if rundir.ReadJSON(g.folder.Path(sandboxFile), &sandbox, &sandbox.Version) != nil {
-			continue
-		}
-		for _, name := range g.Group.Children() {
-			stem, isScope := strings.CutSuffix(name, ".scope") // PREFIX-ID
-			run := Run{ID: stem[strings.LastIndex(stem, "-")+1:], scope: g.Group.Child(name)}
-			var c runtimeContainer
-			if !isScope || rundir.ReadJSON(g.containerFile(run.ID), &c, &c.Version) != nil {
-				continue
-			}
-			if _, err := os.Lstat(g.Runs(c.Name, "").link()); err == nil && c.PID != 0 {
-				run.pid, run.logDir = c.PID, filepath.Join(proc.HostRoot, sandbox.LogDir, c.Name)
-				all = append(all, run)
-			}
+// judgeWaits answers the gate's refusals. It lets a container that failed be restarted, and ends the pod of one that may have succeeded.
+func (i *instance) judgeWaits() {
+	for _, wait := range i.d.cfg.Kubernetes.Waits(i.record.UID) {
+		runs := i.d.cfg.gate(&i.record).Runs(wait.Container, "")
+		switch life, err := os.Readlink(runs.link()); {
+		case err != nil || !strings.Contains(wait.Why, inDoubt(life)):
+		case runs.has(wait.FailedID): // A start that met the latch fails too, and hides the run before it.
+			_ = runs.Failed() // The next call tries again.
+		default:
+			i.failWithNoResult(fmt.Errorf("container %s has no result, since the runtime restarted at its exit; it may have succeeded", wait.Container))
 		}
 	}
-	return all
-}
-
-// Accompany moves a process into the run's scope. After an error the caller must kill it, since systemd may have given the scope up.
-// Otherwise it must call leave once the runtime is back, which completes the log of a run that has exited meanwhile.
-func (r Run) Accompany(pid int) (leave func() error, _ error) {
-	shim, err := proc.ParentOf(r.pid)
-	if err != nil {
-		return nil, err
-	}
-	output, err := holdUnread(shim, r.ID)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.join(pid); err != nil {
-		output.close()
-		return nil, err
-	}
-	return func() error {
-		defer output.close()
-		return output.finishLog(r.logDir)
-	}, nil
-}
-
-func (r Run) join(pid int) error {
-	if err := r.scope.Add(pid); err != nil {
-		return err
-	}
-	inside, err := r.scope.Processes()
-	if err == nil && !slices.Contains(inside, r.pid) {
-		return errors.New("it has exited already")
-	}
-	return err
 }

@@ -16,16 +16,21 @@ import (
 // the kubelet or the keeper may be removing the same files, and what stays counts as memory that can't be lent.
 func (s *Sandbox) freeSharedMemory() {
 	if s.Dir != "" {
-		emptyDirs := filepath.Join(proc.HostRoot, s.Dir, "volumes", "kubernetes.io~empty-dir")
+		emptyDirs := s.emptyDirs()
 		volumes, _ := os.ReadDir(emptyDirs)
 		for _, volume := range volumes {
 			emptyTmpfs(filepath.Join(emptyDirs, volume.Name()))
 		}
 	}
 	if s.Shm != "" {
-		emptyTmpfs(filepath.Join(proc.HostRoot, s.Shm))
+		emptyTmpfs(proc.OnHost(s.Shm))
 	}
 	s.removeSegments()
+}
+
+// emptyDirs returns the folder that has each of the pod's emptyDir volumes, by its name.
+func (s *Sandbox) emptyDirs() string {
+	return proc.OnHost(filepath.Join(s.Dir, "volumes", "kubernetes.io~empty-dir"))
 }
 
 // emptyTmpfs leaves a folder on any other file system alone.

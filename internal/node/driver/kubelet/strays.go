@@ -40,16 +40,20 @@ func (l Layout) removeStrays() error {
 	return errors.Join(errs...)
 }
 
-// removeGroups removes a pod's two cgroups, with whatever is in them.
+// removeGroups removes a pod's two cgroups, with whatever is in them. While the runtime is away, placeholders keep the first, and
+// leave it to removeStrays.
 func (l Layout) removeGroups(name string) error {
 	const within = 10 * time.Second
 	group, dying := l.Batch.Child(name), l.Dying.Child(name)
 	if group.Nested = true; group.Populated() && dying.Make() == nil {
 		group.Drain(dying, cgroup.MoveWithin)
 	}
-	errs := []error{group.Kill(), dying.Kill()}
-	for began := time.Now(); (group.Populated() || dying.Populated()) && time.Since(began) < within; {
+	errs := []error{killAllButPlaceholders(group), dying.Kill()}
+	for began := time.Now(); (hasMoreThanPlaceholders(group) || dying.Populated()) && time.Since(began) < within; {
 		time.Sleep(lookEvery / 10)
+	}
+	if hasPlaceholders(group) {
+		return errors.Join(append(errs, dying.Remove())...)
 	}
 	if l.sliced() {
 		errs = append(errs, stopSlice(name))

@@ -4,7 +4,6 @@ package kubelet
 
 import (
 	"fmt"
-	"path/filepath"
 
 	"sublet.example/sublet/internal/node/proc"
 )
@@ -28,7 +27,7 @@ func (d *Driver) WriteOut() {
 func (p *pod) writablePaths() (paths []string) {
 	sandbox, _ := p.sandbox() // Without one, nothing has run.
 	for _, volume := range sandbox.Volumes {
-		paths = append(paths, filepath.Join(proc.HostRoot, volume))
+		paths = append(paths, proc.OnHost(volume))
 	}
 	for _, c := range p.containers() {
 		if birth, err := proc.BirthOf(c.PID); err == nil && birth == c.Birth {

@@ -25,6 +25,7 @@ type Host struct {
 	SwitchedOff  bool
 	Closed       string
 	CantStart    string
+	Ushers       host.Ushers
 	Asleep       bool // Containers want only a hundredth of their requests.
 
 	Limits host.Limits
@@ -131,7 +132,7 @@ func (h *Host) Sample(s *host.Sample) error {
 	*s = host.Sample{
 		At: h.Now, Unix: int64(h.Now) / int64(time.Second), Capacity: h.Capacity, Services: append(s.Services[:0], h.Service),
 		BatchCPU: h.batchCPU, BatchMemory: held, OtherMemory: h.Other + h.Stray, StrayMemory: h.Stray,
-		SwitchedOff: h.SwitchedOff, Closed: h.Closed, CantStart: h.CantStart,
+		SwitchedOff: h.SwitchedOff, Closed: h.Closed, CantStart: h.CantStart, Ushers: h.Ushers,
 	}
 	return h.SampleErr
 }

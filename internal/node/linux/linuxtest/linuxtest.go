@@ -30,6 +30,7 @@ import (
 	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/internal/node/sandbox"
 	"sublet.example/sublet/internal/node/sandbox/seccomp"
+	"sublet.example/sublet/internal/node/scratch"
 )
 
 // Patience is how long a test waits for anything. An emulated machine gets longer: a container that writes 320 MiB in
@@ -97,6 +98,9 @@ type Node struct {
 // Memory is the size of a Node.
 const Memory = grant.GiB
 
+// ScratchDisk is the room that its containers have for files. Dozens of tests run at once, and each sets that aside.
+const ScratchDisk = 256 * grant.MiB
+
 // NewNode makes a node with up to the given number of CPUs. It skips the test if the machine can't.
 func NewNode(tb testing.TB, cpus int) *Node {
 	tb.Helper()
@@ -138,13 +142,14 @@ func NewNodeOf(tb testing.TB, cpus int, memory grant.Bytes) *Node {
 		Access: sandbox.Access{Default: sandbox.User{UID: nobody, GID: nobody}, BareCommands: true, UserNamespaces: true, Syscalls: syscalls},
 		View:   sandbox.View{Shared: []string{programs}}, Network: new(network.Private),
 		PIDs: 256, Scratch: grant.GiB, LogSize: grant.MiB, LogsKept: 16 * grant.MiB,
+		Volume: scratch.Sizing{Exactly: ScratchDisk},
 	}
 	tb.Cleanup(func() {
 		if logs, _ := filepath.Glob(filepath.Join(n.RunDir, "*", "keeper.log")); tb.Failed() && len(logs) > 0 {
 			said, _ := os.ReadFile(logs[0])
 			tb.Logf("at %s, the keeper of %s had said:\n%s", time.Now().Format(time.TimeOnly), n.Path, said)
 		}
-		if err := cmp.Or(linux.Remove(n.Scope, n.RunDir, n.StateDir), parent.Remove()); err != nil {
+		if err := cmp.Or(linux.Remove(n.Scope, n.RunDir, n.StateDir), network.Remove(n.Scope.NetworkGroup()), parent.Remove()); err != nil {
 			tb.Error(err)
 		}
 	})
@@ -198,11 +203,17 @@ type Service struct {
 // Service starts a load in a new group.
 func (n *Node) Service(name string, steps ...string) *Service {
 	n.tb.Helper()
+	return n.ServiceOf(name, Load(steps...)...)
+}
+
+// ServiceOf is Service for any command.
+func (n *Node) ServiceOf(name string, argv ...string) *Service {
+	n.tb.Helper()
 	s := &Service{Group: n.Scope.Parent.Child(name), tb: n.tb}
 	if err := s.Group.Make(); err != nil {
 		n.tb.Fatal(err)
 	}
-	s.cmd = commandIn(s.Group, Load(steps...)...)
+	s.cmd = commandIn(s.Group, argv...)
 	s.cmd.Stderr = os.Stderr
 	out, err := s.cmd.StdoutPipe()
 	if err := cmp.Or(err, s.cmd.Start()); err != nil {

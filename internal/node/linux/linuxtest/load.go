@@ -28,6 +28,7 @@ import (
 //	cold=SIZE   the same, but read it never
 //	scan=SIZE   the same, but map it, and from now on read it over and over
 //	reread=FILE read the files of those steps over and over, until FILE is there
+//	map=FILE    map that file, and read each of its pages; read=FILE, read it three times and close it
 //	sparse=SIZE map that much, and touch one page in sixteen
 //	holed=SIZE  map that much, and touch all but one page in twenty-four
 //	grow=SIZE   fault in that much more memory, one page at a time
@@ -73,6 +74,8 @@ func load(steps []string) int {
 
 func do(verb, value string) error {
 	switch verb {
+	case "map", "read":
+		return useFile(verb, value)
 	case "commit":
 		return commit()
 	case "epoll":
@@ -196,6 +199,24 @@ func cache(how, amount string) error {
 	return err
 }
 
+func useFile(how, name string) error {
+	f, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Seek(0, io.SeekEnd)
+	if how == "map" {
+		_, mapErr := unix.Mmap(int(f.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED|unix.MAP_POPULATE)
+		return cmp.Or(err, mapErr)
+	}
+	for range 3 {
+		_, read := io.Copy(io.Discard, io.NewSectionReader(f, 0, size))
+		err = cmp.Or(err, read)
+	}
+	return err
+}
+
 var kept []*os.File // From the garbage collector.
 
 func reread(until string) error {
@@ -230,18 +251,34 @@ func freeLazily(amount string, reuse bool) error {
 	return err
 }
 
+// rawAt makes a system call on a path, of which Go's scheduler is not told. In an emulated machine any call takes long enough to
+// keep the scheduler's monitor awake, which then costs several times as much as the calls do.
+func rawAt(call uintptr, path string, flags, mode uintptr) (fd uintptr, errno unix.Errno) {
+	name, cwd := append([]byte(path), 0), unix.AT_FDCWD
+	fd, _, errno = unix.RawSyscall6(call, uintptr(cwd), uintptr(unsafe.Pointer(&name[0])), flags, mode, 0, 0)
+	return fd, errno
+}
+
 func miss(count string) error {
 	n, err := strconv.Atoi(count)
+	prefix := fmt.Sprintf("%s/%d-", os.TempDir(), os.Getpid())
 	for i := range n {
-		_ = unix.Access(fmt.Sprintf("%s/%d-%0200d", os.TempDir(), os.Getpid(), i), unix.F_OK) // A long name takes more of the kernel's memory.
+		_, _ = rawAt(unix.SYS_FACCESSAT, fmt.Sprintf("%s%0200d", prefix, i), unix.F_OK, 0) // A long name takes more of the kernel's memory.
 	}
 	return err
 }
 
 func smallFiles(count string) error {
 	n, err := strconv.Atoi(count)
-	for page := make([]byte, os.Getpagesize()); err == nil && n > 0; n-- {
-		err = os.WriteFile(fmt.Sprint("/dev/shm/", n), page, 0o600)
+	for page := make([]byte, os.Getpagesize()); n > 0; n-- {
+		fd, errno := rawAt(unix.SYS_OPENAT, fmt.Sprint("/dev/shm/", n), unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC, 0o600)
+		if errno == 0 {
+			_, _, errno = unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&page[0])), uintptr(len(page)))
+			_, _, _ = unix.RawSyscall(unix.SYS_CLOSE, fd, 0, 0)
+		}
+		if errno != 0 {
+			return errno
+		}
 	}
 	return err
 }

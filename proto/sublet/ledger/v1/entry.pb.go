@@ -2812,6 +2812,8 @@ type Ticked struct {
 	Stores          []*Store               `protobuf:"bytes,9,rep,name=stores,proto3" json:"stores,omitempty"`
 	SinceForerunner int64                  `protobuf:"varint,10,opt,name=since_forerunner,json=sinceForerunner,proto3" json:"since_forerunner,omitempty"`
 	DoubtedFrom     int64                  `protobuf:"varint,11,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
+	LeaseLimit      int64                  `protobuf:"varint,12,opt,name=lease_limit,json=leaseLimit,proto3" json:"lease_limit,omitempty"`
+	StraysFor       int64                  `protobuf:"varint,13,opt,name=strays_for,json=straysFor,proto3" json:"strays_for,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2919,6 +2921,20 @@ func (x *Ticked) GetSinceForerunner() int64 {
 func (x *Ticked) GetDoubtedFrom() int64 {
 	if x != nil {
 		return x.DoubtedFrom
+	}
+	return 0
+}
+
+func (x *Ticked) GetLeaseLimit() int64 {
+	if x != nil {
+		return x.LeaseLimit
+	}
+	return 0
+}
+
+func (x *Ticked) GetStraysFor() int64 {
+	if x != nil {
+		return x.StraysFor
 	}
 	return 0
 }
@@ -3169,7 +3185,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x05links\x18\x03 \x01(\x03R\x05links\x12\x14\n" +
 	"\x05heard\x18\x04 \x01(\x03R\x05heard\x12\x16\n" +
 	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x1b\n" +
-	"\tmax_lease\x18\x06 \x01(\x03R\bmaxLease\"\xd8\x03\n" +
+	"\tmax_lease\x18\x06 \x01(\x03R\bmaxLease\"\x98\x04\n" +
 	"\x06Ticked\x12*\n" +
 	"\x04mail\x18\x01 \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12,\n" +
 	"\x05peers\x18\x02 \x03(\v2\x16.sublet.ledger.v1.PeerR\x05peers\x120\n" +
@@ -3182,7 +3198,11 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x06stores\x18\t \x03(\v2\x17.sublet.ledger.v1.StoreR\x06stores\x12)\n" +
 	"\x10since_forerunner\x18\n" +
 	" \x01(\x03R\x0fsinceForerunner\x12!\n" +
-	"\fdoubted_from\x18\v \x01(\x03R\vdoubtedFromB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
+	"\fdoubted_from\x18\v \x01(\x03R\vdoubtedFrom\x12\x1f\n" +
+	"\vlease_limit\x18\f \x01(\x03R\n" +
+	"leaseLimit\x12\x1d\n" +
+	"\n" +
+	"strays_for\x18\r \x01(\x03R\tstraysForB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_sublet_ledger_v1_entry_proto_rawDescOnce sync.Once

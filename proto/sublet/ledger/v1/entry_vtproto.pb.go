@@ -2634,6 +2634,16 @@ func (m *Ticked) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StraysFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StraysFor))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.LeaseLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseLimit))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.DoubtedFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtedFrom))
 		i--
@@ -3852,6 +3862,12 @@ func (m *Ticked) SizeVT() (n int) {
 	}
 	if m.DoubtedFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DoubtedFrom))
+	}
+	if m.LeaseLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseLimit))
+	}
+	if m.StraysFor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StraysFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11231,6 +11247,44 @@ func (m *Ticked) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DoubtedFrom |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseLimit", wireType)
+			}
+			m.LeaseLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseLimit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StraysFor", wireType)
+			}
+			m.StraysFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StraysFor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -881,6 +881,7 @@ type OverviewResponse struct {
 	Nodes         int64                  `protobuf:"varint,7,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Records       int64                  `protobuf:"varint,8,opt,name=records,proto3" json:"records,omitempty"`
 	Format        uint32                 `protobuf:"varint,9,opt,name=format,proto3" json:"format,omitempty"`
+	LeaseLimit    int64                  `protobuf:"varint,10,opt,name=lease_limit,json=leaseLimit,proto3" json:"lease_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +975,13 @@ func (x *OverviewResponse) GetRecords() int64 {
 func (x *OverviewResponse) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
+	}
+	return 0
+}
+
+func (x *OverviewResponse) GetLeaseLimit() int64 {
+	if x != nil {
+		return x.LeaseLimit
 	}
 	return 0
 }
@@ -1181,7 +1189,9 @@ func (x *StatusResponse) GetStanding() []byte {
 }
 
 type FoundRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The longest lease that a policy may ever give. Zero means 30 s.
+	LeaseLimit    int64 `protobuf:"varint,1,opt,name=lease_limit,json=leaseLimit,proto3" json:"lease_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1214,6 +1224,13 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
 	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FoundRequest) GetLeaseLimit() int64 {
+	if x != nil {
+		return x.LeaseLimit
+	}
+	return 0
 }
 
 type MemberRequest struct {
@@ -1449,7 +1466,7 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.sublet.ledger.v1.NodeR\x05nodes\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12)\n" +
 	"\x03now\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x03now\"\x11\n" +
-	"\x0fOverviewRequest\"\xec\x02\n" +
+	"\x0fOverviewRequest\"\x8d\x03\n" +
 	"\x10OverviewResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12)\n" +
 	"\x03now\x18\x02 \x01(\v2\x17.sublet.ledger.v1.StampR\x03now\x122\n" +
@@ -1459,7 +1476,10 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x01(\v2\x19.sublet.ledger.v1.RevokedR\arevoked\x12\x14\n" +
 	"\x05nodes\x18\a \x01(\x03R\x05nodes\x12\x18\n" +
 	"\arecords\x18\b \x01(\x03R\arecords\x12\x16\n" +
-	"\x06format\x18\t \x01(\rR\x06format\"V\n" +
+	"\x06format\x18\t \x01(\rR\x06format\x12\x1f\n" +
+	"\vlease_limit\x18\n" +
+	" \x01(\x03R\n" +
+	"leaseLimit\"V\n" +
 	"\x0fClosuresRequest\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.sublet.ledger.v1.ClosureR\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"_\n" +
@@ -1472,8 +1492,10 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\n" +
 	"known_term\x18\x02 \x01(\x04R\tknownTerm\",\n" +
 	"\x0eStatusResponse\x12\x1a\n" +
-	"\bstanding\x18\x01 \x01(\fR\bstanding\"\x0e\n" +
-	"\fFoundRequest\"{\n" +
+	"\bstanding\x18\x01 \x01(\fR\bstanding\"/\n" +
+	"\fFoundRequest\x12\x1f\n" +
+	"\vlease_limit\x18\x01 \x01(\x03R\n" +
+	"leaseLimit\"{\n" +
 	"\rMemberRequest\x121\n" +
 	"\x06member\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\x06member\x127\n" +
 	"\tsuccessor\x18\x02 \x01(\v2\x19.sublet.ledger.v1.AddressR\tsuccessor\"\x0e\n" +

@@ -128,34 +128,37 @@ func (x *Chunk) GetRegistry() []*v1.StoredRow {
 }
 
 type Head struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Restored      bool                   `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`
-	HistoryLimit  int64                  `protobuf:"varint,3,opt,name=history_limit,json=historyLimit,proto3" json:"history_limit,omitempty"`
-	UnreadLimit   int64                  `protobuf:"varint,4,opt,name=unread_limit,json=unreadLimit,proto3" json:"unread_limit,omitempty"`
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Now           *Stamp                 `protobuf:"bytes,6,opt,name=now,proto3" json:"now,omitempty"`
-	EraStart      int64                  `protobuf:"varint,7,opt,name=era_start,json=eraStart,proto3" json:"era_start,omitempty"`
-	Counter       uint64                 `protobuf:"varint,8,opt,name=counter,proto3" json:"counter,omitempty"`
-	OldLeasesEnd  int64                  `protobuf:"varint,9,opt,name=old_leases_end,json=oldLeasesEnd,proto3" json:"old_leases_end,omitempty"`
-	Pools         []*Pool                `protobuf:"bytes,10,rep,name=pools,proto3" json:"pools,omitempty"`
-	Brokers       []*Broker              `protobuf:"bytes,11,rep,name=brokers,proto3" json:"brokers,omitempty"`
-	Policies      []*Policy              `protobuf:"bytes,12,rep,name=policies,proto3" json:"policies,omitempty"`
-	Revoked       *Revoked               `protobuf:"bytes,13,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	Format        uint32                 `protobuf:"varint,14,opt,name=format,proto3" json:"format,omitempty"`
-	SessionFloor  uint64                 `protobuf:"varint,15,opt,name=session_floor,json=sessionFloor,proto3" json:"session_floor,omitempty"`
-	DoubtUntil    int64                  `protobuf:"varint,16,opt,name=doubt_until,json=doubtUntil,proto3" json:"doubt_until,omitempty"`
-	RolledBackAt  int64                  `protobuf:"varint,17,opt,name=rolled_back_at,json=rolledBackAt,proto3" json:"rolled_back_at,omitempty"`
-	StraysUntil   int64                  `protobuf:"varint,18,opt,name=strays_until,json=straysUntil,proto3" json:"strays_until,omitempty"`
-	StraysLimit   int64                  `protobuf:"varint,19,opt,name=strays_limit,json=straysLimit,proto3" json:"strays_limit,omitempty"`
-	Earlier       []uint64               `protobuf:"fixed64,20,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
-	DoubtedAbove  uint64                 `protobuf:"varint,21,opt,name=doubted_above,json=doubtedAbove,proto3" json:"doubted_above,omitempty"`
-	Stores        []*Store               `protobuf:"bytes,22,rep,name=stores,proto3" json:"stores,omitempty"`
-	BeganAt       int64                  `protobuf:"varint,23,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
-	Wall          int64                  `protobuf:"varint,24,opt,name=wall,proto3" json:"wall,omitempty"`
-	DoubtedFrom   int64                  `protobuf:"varint,25,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
-	ColdAt        int64                  `protobuf:"varint,26,opt,name=cold_at,json=coldAt,proto3" json:"cold_at,omitempty"`
-	Leaps         []*Leap                `protobuf:"bytes,27,rep,name=leaps,proto3" json:"leaps,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Cluster      uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Restored     bool                   `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`
+	HistoryLimit int64                  `protobuf:"varint,3,opt,name=history_limit,json=historyLimit,proto3" json:"history_limit,omitempty"`
+	UnreadLimit  int64                  `protobuf:"varint,4,opt,name=unread_limit,json=unreadLimit,proto3" json:"unread_limit,omitempty"`
+	Term         uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Now          *Stamp                 `protobuf:"bytes,6,opt,name=now,proto3" json:"now,omitempty"`
+	EraStart     int64                  `protobuf:"varint,7,opt,name=era_start,json=eraStart,proto3" json:"era_start,omitempty"`
+	Counter      uint64                 `protobuf:"varint,8,opt,name=counter,proto3" json:"counter,omitempty"`
+	OldLeasesEnd int64                  `protobuf:"varint,9,opt,name=old_leases_end,json=oldLeasesEnd,proto3" json:"old_leases_end,omitempty"`
+	Pools        []*Pool                `protobuf:"bytes,10,rep,name=pools,proto3" json:"pools,omitempty"`
+	Brokers      []*Broker              `protobuf:"bytes,11,rep,name=brokers,proto3" json:"brokers,omitempty"`
+	Policies     []*Policy              `protobuf:"bytes,12,rep,name=policies,proto3" json:"policies,omitempty"`
+	Revoked      *Revoked               `protobuf:"bytes,13,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Format       uint32                 `protobuf:"varint,14,opt,name=format,proto3" json:"format,omitempty"`
+	SessionFloor uint64                 `protobuf:"varint,15,opt,name=session_floor,json=sessionFloor,proto3" json:"session_floor,omitempty"`
+	DoubtUntil   int64                  `protobuf:"varint,16,opt,name=doubt_until,json=doubtUntil,proto3" json:"doubt_until,omitempty"`
+	RolledBackAt int64                  `protobuf:"varint,17,opt,name=rolled_back_at,json=rolledBackAt,proto3" json:"rolled_back_at,omitempty"`
+	StraysUntil  int64                  `protobuf:"varint,18,opt,name=strays_until,json=straysUntil,proto3" json:"strays_until,omitempty"`
+	StraysLimit  int64                  `protobuf:"varint,19,opt,name=strays_limit,json=straysLimit,proto3" json:"strays_limit,omitempty"`
+	Earlier      []uint64               `protobuf:"fixed64,20,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
+	DoubtedAbove uint64                 `protobuf:"varint,21,opt,name=doubted_above,json=doubtedAbove,proto3" json:"doubted_above,omitempty"`
+	Stores       []*Store               `protobuf:"bytes,22,rep,name=stores,proto3" json:"stores,omitempty"`
+	BeganAt      int64                  `protobuf:"varint,23,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	Wall         int64                  `protobuf:"varint,24,opt,name=wall,proto3" json:"wall,omitempty"`
+	DoubtedFrom  int64                  `protobuf:"varint,25,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
+	ColdAt       int64                  `protobuf:"varint,26,opt,name=cold_at,json=coldAt,proto3" json:"cold_at,omitempty"`
+	Leaps        []*Leap                `protobuf:"bytes,27,rep,name=leaps,proto3" json:"leaps,omitempty"`
+	// These two are of format 6.
+	LeaseLimit    int64 `protobuf:"varint,28,opt,name=lease_limit,json=leaseLimit,proto3" json:"lease_limit,omitempty"`
+	ColdUntil     int64 `protobuf:"varint,29,opt,name=cold_until,json=coldUntil,proto3" json:"cold_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +380,20 @@ func (x *Head) GetLeaps() []*Leap {
 		return x.Leaps
 	}
 	return nil
+}
+
+func (x *Head) GetLeaseLimit() int64 {
+	if x != nil {
+		return x.LeaseLimit
+	}
+	return 0
+}
+
+func (x *Head) GetColdUntil() int64 {
+	if x != nil {
+		return x.ColdUntil
+	}
+	return 0
 }
 
 type Leap struct {
@@ -968,7 +985,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\arecords\x18\x05 \x03(\v2\x18.sublet.ledger.v1.RecordR\arecords\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x125\n" +
 	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\x12:\n" +
-	"\bregistry\x18\x1e \x03(\v2\x1e.sublet.authority.v1.StoredRowR\bregistry\"\xc0\a\n" +
+	"\bregistry\x18\x1e \x03(\v2\x1e.sublet.authority.v1.StoredRowR\bregistry\"\x80\b\n" +
 	"\x04Head\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12#\n" +
@@ -998,7 +1015,11 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x04wall\x18\x18 \x01(\x03R\x04wall\x12!\n" +
 	"\fdoubted_from\x18\x19 \x01(\x03R\vdoubtedFrom\x12\x17\n" +
 	"\acold_at\x18\x1a \x01(\x03R\x06coldAt\x12,\n" +
-	"\x05leaps\x18\x1b \x03(\v2\x16.sublet.ledger.v1.LeapR\x05leaps\"J\n" +
+	"\x05leaps\x18\x1b \x03(\v2\x16.sublet.ledger.v1.LeapR\x05leaps\x12\x1f\n" +
+	"\vlease_limit\x18\x1c \x01(\x03R\n" +
+	"leaseLimit\x12\x1d\n" +
+	"\n" +
+	"cold_until\x18\x1d \x01(\x03R\tcoldUntil\"J\n" +
 	"\x04Leap\x12+\n" +
 	"\x04from\x18\x01 \x01(\v2\x17.sublet.ledger.v1.StampR\x04from\x12\x15\n" +
 	"\x06to_era\x18\x02 \x01(\x04R\x05toEra\"\xcf\x02\n" +

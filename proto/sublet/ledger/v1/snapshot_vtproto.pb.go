@@ -168,6 +168,20 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ColdUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ColdUntil))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.LeaseLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseLimit))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Leaps) > 0 {
 		for iNdEx := len(m.Leaps) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Leaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1038,6 +1052,12 @@ func (m *Head) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LeaseLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseLimit))
+	}
+	if m.ColdUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ColdUntil))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2254,6 +2274,44 @@ func (m *Head) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseLimit", wireType)
+			}
+			m.LeaseLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseLimit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColdUntil", wireType)
+			}
+			m.ColdUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ColdUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

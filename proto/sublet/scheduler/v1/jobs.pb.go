@@ -113,21 +113,24 @@ const (
 	WaitReason_WAIT_REASON_MAX_RUNNING WaitReason = 8
 	// Its job's tasks start together, and there is not yet room for all.
 	WaitReason_WAIT_REASON_GROUP WaitReason = 9
+	// Going by its run time, it would be killed by a cap that the pool's policy has announced.
+	WaitReason_WAIT_REASON_WINDOW WaitReason = 10
 )
 
 // Enum value maps for WaitReason.
 var (
 	WaitReason_name = map[int32]string{
-		0: "WAIT_REASON_UNSPECIFIED",
-		1: "WAIT_REASON_AFTER_JOB",
-		2: "WAIT_REASON_BACKING_OFF",
-		3: "WAIT_REASON_OVER_QUOTA",
-		4: "WAIT_REASON_NOTHING_LENT",
-		5: "WAIT_REASON_FITS_NO_NODE",
-		6: "WAIT_REASON_BEHIND_OTHERS",
-		7: "WAIT_REASON_NO_SESSION",
-		8: "WAIT_REASON_MAX_RUNNING",
-		9: "WAIT_REASON_GROUP",
+		0:  "WAIT_REASON_UNSPECIFIED",
+		1:  "WAIT_REASON_AFTER_JOB",
+		2:  "WAIT_REASON_BACKING_OFF",
+		3:  "WAIT_REASON_OVER_QUOTA",
+		4:  "WAIT_REASON_NOTHING_LENT",
+		5:  "WAIT_REASON_FITS_NO_NODE",
+		6:  "WAIT_REASON_BEHIND_OTHERS",
+		7:  "WAIT_REASON_NO_SESSION",
+		8:  "WAIT_REASON_MAX_RUNNING",
+		9:  "WAIT_REASON_GROUP",
+		10: "WAIT_REASON_WINDOW",
 	}
 	WaitReason_value = map[string]int32{
 		"WAIT_REASON_UNSPECIFIED":   0,
@@ -140,6 +143,7 @@ var (
 		"WAIT_REASON_NO_SESSION":    7,
 		"WAIT_REASON_MAX_RUNNING":   8,
 		"WAIT_REASON_GROUP":         9,
+		"WAIT_REASON_WINDOW":        10,
 	}
 )
 
@@ -212,7 +216,10 @@ type Job struct {
 	// How often RetryJob has queued its tasks again, or revived it.
 	Reruns uint32 `protobuf:"varint,52,opt,name=reruns,proto3" json:"reruns,omitempty"`
 	// Unset once it is final.
-	Estimate      *Estimate `protobuf:"bytes,53,opt,name=estimate,proto3" json:"estimate,omitempty"`
+	Estimate *Estimate `protobuf:"bytes,53,opt,name=estimate,proto3" json:"estimate,omitempty"`
+	// Each is set once UpdateJob has changed it, and then replaces the spec's. A deadline of zero means no limit.
+	Priority      *int32               `protobuf:"varint,80,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	Deadline      *durationpb.Duration `protobuf:"bytes,81,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,6 +457,20 @@ func (x *Job) GetEstimate() *Estimate {
 	return nil
 }
 
+func (x *Job) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+func (x *Job) GetDeadline() *durationpb.Duration {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
 // When a job should end, going by its tasks' run times, the work ahead of it, and the pool's outlook. It is no promise.
 type Estimate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -460,7 +481,12 @@ type Estimate struct {
 	// The earliest finish_by of this job and of those that wait for it.
 	Due *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=due,proto3" json:"due,omitempty"`
 	// It is not expected to end by then with a tenth of the time to spare.
-	AtRisk        bool `protobuf:"varint,4,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
+	AtRisk bool `protobuf:"varint,4,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
+	// For people: the first of the pool's windows with a lower cap that should hold it up. Empty if none should.
+	Window string `protobuf:"bytes,5,opt,name=window,proto3" json:"window,omitempty"`
+	// That window's start, unless it has begun, and its end, unless it has none.
+	WindowFrom    *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=window_from,json=windowFrom,proto3" json:"window_from,omitempty"`
+	WindowUntil   *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=window_until,json=windowUntil,proto3" json:"window_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +547,27 @@ func (x *Estimate) GetAtRisk() bool {
 		return x.AtRisk
 	}
 	return false
+}
+
+func (x *Estimate) GetWindow() string {
+	if x != nil {
+		return x.Window
+	}
+	return ""
+}
+
+func (x *Estimate) GetWindowFrom() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WindowFrom
+	}
+	return nil
+}
+
+func (x *Estimate) GetWindowUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WindowUntil
+	}
+	return nil
 }
 
 // What one task adds to its job's spec.
@@ -947,6 +994,86 @@ func (x *CancelJobRequest) GetId() uint64 {
 	return 0
 }
 
+// What is unset stays as it is. Set at least one.
+type UpdateJobRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Priority *int32                 `protobuf:"varint,2,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	// The longest that each task may run. Zero means no limit.
+	Deadline *durationpb.Duration `protobuf:"bytes,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// As in SubmitJobRequest.
+	FinishBy *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=finish_by,json=finishBy,proto3" json:"finish_by,omitempty"`
+	// The job is to have no finish_by.
+	ClearFinishBy bool `protobuf:"varint,5,opt,name=clear_finish_by,json=clearFinishBy,proto3" json:"clear_finish_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateJobRequest) Reset() {
+	*x = UpdateJobRequest{}
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateJobRequest) ProtoMessage() {}
+
+func (x *UpdateJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateJobRequest.ProtoReflect.Descriptor instead.
+func (*UpdateJobRequest) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *UpdateJobRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *UpdateJobRequest) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+func (x *UpdateJobRequest) GetDeadline() *durationpb.Duration {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+func (x *UpdateJobRequest) GetFinishBy() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FinishBy
+	}
+	return nil
+}
+
+func (x *UpdateJobRequest) GetClearFinishBy() bool {
+	if x != nil {
+		return x.ClearFinishBy
+	}
+	return false
+}
+
 type RetryJobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -960,7 +1087,7 @@ type RetryJobRequest struct {
 
 func (x *RetryJobRequest) Reset() {
 	*x = RetryJobRequest{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[7]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1099,7 @@ func (x *RetryJobRequest) String() string {
 func (*RetryJobRequest) ProtoMessage() {}
 
 func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[7]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1112,7 @@ func (x *RetryJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryJobRequest.ProtoReflect.Descriptor instead.
 func (*RetryJobRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{7}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetryJobRequest) GetId() uint64 {
@@ -1022,7 +1149,7 @@ type RetryJobResponse struct {
 
 func (x *RetryJobResponse) Reset() {
 	*x = RetryJobResponse{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[8]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1161,7 @@ func (x *RetryJobResponse) String() string {
 func (*RetryJobResponse) ProtoMessage() {}
 
 func (x *RetryJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[8]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1174,7 @@ func (x *RetryJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryJobResponse.ProtoReflect.Descriptor instead.
 func (*RetryJobResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{8}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetryJobResponse) GetJob() *Job {
@@ -1094,7 +1221,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[9]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1233,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[9]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1246,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{9}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListJobsRequest) GetStates() []JobState {
@@ -1191,7 +1318,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[10]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1330,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[10]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1343,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{10}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1255,7 +1382,7 @@ type DescribeJobRequest struct {
 
 func (x *DescribeJobRequest) Reset() {
 	*x = DescribeJobRequest{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[11]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1394,7 @@ func (x *DescribeJobRequest) String() string {
 func (*DescribeJobRequest) ProtoMessage() {}
 
 func (x *DescribeJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[11]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1407,7 @@ func (x *DescribeJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeJobRequest.ProtoReflect.Descriptor instead.
 func (*DescribeJobRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{11}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DescribeJobRequest) GetId() uint64 {
@@ -1330,7 +1457,7 @@ type DescribeJobResponse struct {
 
 func (x *DescribeJobResponse) Reset() {
 	*x = DescribeJobResponse{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[12]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1469,7 @@ func (x *DescribeJobResponse) String() string {
 func (*DescribeJobResponse) ProtoMessage() {}
 
 func (x *DescribeJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[12]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1482,7 @@ func (x *DescribeJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeJobResponse.ProtoReflect.Descriptor instead.
 func (*DescribeJobResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{12}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DescribeJobResponse) GetJob() *Job {
@@ -1409,7 +1536,7 @@ type DescribeTaskRequest struct {
 
 func (x *DescribeTaskRequest) Reset() {
 	*x = DescribeTaskRequest{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[13]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1548,7 @@ func (x *DescribeTaskRequest) String() string {
 func (*DescribeTaskRequest) ProtoMessage() {}
 
 func (x *DescribeTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[13]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1561,7 @@ func (x *DescribeTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTaskRequest.ProtoReflect.Descriptor instead.
 func (*DescribeTaskRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{13}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DescribeTaskRequest) GetId() uint64 {
@@ -1465,7 +1592,7 @@ type DescribeTaskResponse struct {
 
 func (x *DescribeTaskResponse) Reset() {
 	*x = DescribeTaskResponse{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[14]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1604,7 @@ func (x *DescribeTaskResponse) String() string {
 func (*DescribeTaskResponse) ProtoMessage() {}
 
 func (x *DescribeTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[14]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1617,7 @@ func (x *DescribeTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeTaskResponse.ProtoReflect.Descriptor instead.
 func (*DescribeTaskResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{14}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeTaskResponse) GetTask() *Task {
@@ -1551,7 +1678,7 @@ type ExplainTaskRequest struct {
 
 func (x *ExplainTaskRequest) Reset() {
 	*x = ExplainTaskRequest{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[15]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1690,7 @@ func (x *ExplainTaskRequest) String() string {
 func (*ExplainTaskRequest) ProtoMessage() {}
 
 func (x *ExplainTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[15]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1703,7 @@ func (x *ExplainTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainTaskRequest.ProtoReflect.Descriptor instead.
 func (*ExplainTaskRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{15}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExplainTaskRequest) GetId() uint64 {
@@ -1601,7 +1728,7 @@ type ExplainTaskResponse struct {
 
 func (x *ExplainTaskResponse) Reset() {
 	*x = ExplainTaskResponse{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[16]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1740,7 @@ func (x *ExplainTaskResponse) String() string {
 func (*ExplainTaskResponse) ProtoMessage() {}
 
 func (x *ExplainTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[16]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1753,7 @@ func (x *ExplainTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainTaskResponse.ProtoReflect.Descriptor instead.
 func (*ExplainTaskResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{16}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExplainTaskResponse) GetTask() *Task {
@@ -1668,7 +1795,7 @@ type ResourceTime struct {
 
 func (x *ResourceTime) Reset() {
 	*x = ResourceTime{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[17]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1807,7 @@ func (x *ResourceTime) String() string {
 func (*ResourceTime) ProtoMessage() {}
 
 func (x *ResourceTime) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[17]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1820,7 @@ func (x *ResourceTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceTime.ProtoReflect.Descriptor instead.
 func (*ResourceTime) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{17}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResourceTime) GetCoreHours() float64 {
@@ -1731,7 +1858,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[18]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1870,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[18]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1883,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{18}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Usage) GetDay() string {
@@ -1826,7 +1953,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[19]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1965,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[19]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1978,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{19}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetUsageRequest) GetFrom() string {
@@ -1912,14 +2039,16 @@ type GetUsageResponse struct {
 	// Where the request's last begins, rounded down to 5 minutes. A scheduler of 0.3.0 has neither field.
 	Since *timestamppb.Timestamp `protobuf:"bytes,60,opt,name=since,proto3" json:"since,omitempty"`
 	// As in GetResponse.
-	Stale         string `protobuf:"bytes,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale string `protobuf:"bytes,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The scheduler's pool, which is the only one that the sums cover.
+	Pool          string `protobuf:"bytes,61,opt,name=pool,proto3" json:"pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[20]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2060,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[20]
+	mi := &file_sublet_scheduler_v1_jobs_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2073,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{20}
+	return file_sublet_scheduler_v1_jobs_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetUsageResponse) GetRows() []*Usage {
@@ -1975,11 +2104,18 @@ func (x *GetUsageResponse) GetStale() string {
 	return ""
 }
 
+func (x *GetUsageResponse) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
 var File_sublet_scheduler_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\n" +
-	"\x1esublet/scheduler/v1/jobs.proto\x12\x13sublet.scheduler.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\"sublet/scheduler/v1/attempts.proto\x1a\x1fsublet/scheduler/v1/queue.proto\x1a\x15sublet/v1/types.proto\"\x8d\b\n" +
+	"\x1esublet/scheduler/v1/jobs.proto\x12\x13sublet.scheduler.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\"sublet/scheduler/v1/attempts.proto\x1a\x1fsublet/scheduler/v1/queue.proto\x1a\x15sublet/v1/types.proto\"\xf2\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2015,13 +2151,20 @@ const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\btogether\x182 \x01(\bR\btogether\x127\n" +
 	"\tfinish_by\x183 \x01(\v2\x1a.google.protobuf.TimestampR\bfinishBy\x12\x16\n" +
 	"\x06reruns\x184 \x01(\rR\x06reruns\x129\n" +
-	"\bestimate\x185 \x01(\v2\x1d.sublet.scheduler.v1.EstimateR\bestimate\"\xa6\x01\n" +
+	"\bestimate\x185 \x01(\v2\x1d.sublet.scheduler.v1.EstimateR\bestimate\x12\x1f\n" +
+	"\bpriority\x18P \x01(\x05H\x00R\bpriority\x88\x01\x01\x125\n" +
+	"\bdeadline\x18Q \x01(\v2\x19.google.protobuf.DurationR\bdeadlineB\v\n" +
+	"\t_priority\"\xba\x02\n" +
 	"\bEstimate\x122\n" +
 	"\x06finish\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x06finish\x12\x1f\n" +
 	"\vlower_bound\x18\x02 \x01(\bR\n" +
 	"lowerBound\x12,\n" +
 	"\x03due\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x03due\x12\x17\n" +
-	"\aat_risk\x18\x04 \x01(\bR\x06atRisk\"\xfb\x01\n" +
+	"\aat_risk\x18\x04 \x01(\bR\x06atRisk\x12\x16\n" +
+	"\x06window\x18\x05 \x01(\tR\x06window\x12;\n" +
+	"\vwindow_from\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"windowFrom\x12=\n" +
+	"\fwindow_until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vwindowUntil\"\xfb\x01\n" +
 	"\aJobTask\x12\x12\n" +
 	"\x04args\x18\x01 \x03(\tR\x04args\x12<\n" +
 	"\x03env\x18\x02 \x03(\v2%.sublet.scheduler.v1.JobTask.EnvEntryB\x03\x80\x01\x01R\x03env\x12*\n" +
@@ -2060,7 +2203,14 @@ const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\"\n" +
 	"\x10CancelJobRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"V\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xe8\x01\n" +
+	"\x10UpdateJobRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
+	"\bpriority\x18\x02 \x01(\x05H\x00R\bpriority\x88\x01\x01\x125\n" +
+	"\bdeadline\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x127\n" +
+	"\tfinish_by\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bfinishBy\x12&\n" +
+	"\x0fclear_finish_by\x18\x05 \x01(\bR\rclearFinishByB\v\n" +
+	"\t_priority\"V\n" +
 	"\x0fRetryJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12!\n" +
@@ -2132,12 +2282,13 @@ const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\x06by_day\x18\x04 \x01(\bR\x05byDay\x12\x17\n" +
 	"\aby_team\x18\x05 \x01(\bR\x06byTeam\x12\x15\n" +
 	"\x06by_job\x18\x06 \x01(\bR\x05byJob\x12-\n" +
-	"\x04last\x18< \x01(\v2\x19.google.protobuf.DurationR\x04last\"\xbc\x01\n" +
+	"\x04last\x18< \x01(\v2\x19.google.protobuf.DurationR\x04last\"\xd0\x01\n" +
 	"\x10GetUsageResponse\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.sublet.scheduler.v1.UsageR\x04rows\x120\n" +
 	"\x05total\x18\x02 \x01(\v2\x1a.sublet.scheduler.v1.UsageR\x05total\x120\n" +
 	"\x05since\x18< \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\tR\x05stale*\xb1\x01\n" +
+	"\x05stale\x18\x03 \x01(\tR\x05stale\x12\x12\n" +
+	"\x04pool\x18= \x01(\tR\x04pool*\xb1\x01\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x01\x12\x14\n" +
@@ -2145,7 +2296,7 @@ const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\x11JOB_STATE_RUNNING\x10\x03\x12\x17\n" +
 	"\x13JOB_STATE_SUCCEEDED\x10\x04\x12\x14\n" +
 	"\x10JOB_STATE_FAILED\x10\x05\x12\x17\n" +
-	"\x13JOB_STATE_CANCELLED\x10\x06*\xa8\x02\n" +
+	"\x13JOB_STATE_CANCELLED\x10\x06*\xc0\x02\n" +
 	"\n" +
 	"WaitReason\x12\x1b\n" +
 	"\x17WAIT_REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
@@ -2157,14 +2308,17 @@ const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\x19WAIT_REASON_BEHIND_OTHERS\x10\x06\x12\x1a\n" +
 	"\x16WAIT_REASON_NO_SESSION\x10\a\x12\x1b\n" +
 	"\x17WAIT_REASON_MAX_RUNNING\x10\b\x12\x15\n" +
-	"\x11WAIT_REASON_GROUP\x10\t2\xda\x06\n" +
+	"\x11WAIT_REASON_GROUP\x10\t\x12\x16\n" +
+	"\x12WAIT_REASON_WINDOW\x10\n" +
+	"2\xb0\a\n" +
 	"\n" +
 	"JobService\x12T\n" +
 	"\tSubmitJob\x12%.sublet.scheduler.v1.SubmitJobRequest\x1a .sublet.scheduler.v1.JobResponse\x12S\n" +
 	"\x06GetJob\x12\".sublet.scheduler.v1.GetJobRequest\x1a .sublet.scheduler.v1.JobResponse\"\x03\x90\x02\x01\x12\\\n" +
 	"\bListJobs\x12$.sublet.scheduler.v1.ListJobsRequest\x1a%.sublet.scheduler.v1.ListJobsResponse\"\x03\x90\x02\x01\x12T\n" +
 	"\tCancelJob\x12%.sublet.scheduler.v1.CancelJobRequest\x1a .sublet.scheduler.v1.JobResponse\x12W\n" +
-	"\bRetryJob\x12$.sublet.scheduler.v1.RetryJobRequest\x1a%.sublet.scheduler.v1.RetryJobResponse\x12e\n" +
+	"\bRetryJob\x12$.sublet.scheduler.v1.RetryJobRequest\x1a%.sublet.scheduler.v1.RetryJobResponse\x12T\n" +
+	"\tUpdateJob\x12%.sublet.scheduler.v1.UpdateJobRequest\x1a .sublet.scheduler.v1.JobResponse\x12e\n" +
 	"\vDescribeJob\x12'.sublet.scheduler.v1.DescribeJobRequest\x1a(.sublet.scheduler.v1.DescribeJobResponse\"\x03\x90\x02\x01\x12h\n" +
 	"\fDescribeTask\x12(.sublet.scheduler.v1.DescribeTaskRequest\x1a).sublet.scheduler.v1.DescribeTaskResponse\"\x03\x90\x02\x01\x12e\n" +
 	"\vExplainTask\x12'.sublet.scheduler.v1.ExplainTaskRequest\x1a(.sublet.scheduler.v1.ExplainTaskResponse\"\x03\x90\x02\x01\x12\\\n" +
@@ -2183,7 +2337,7 @@ func file_sublet_scheduler_v1_jobs_proto_rawDescGZIP() []byte {
 }
 
 var file_sublet_scheduler_v1_jobs_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_sublet_scheduler_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_sublet_scheduler_v1_jobs_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_sublet_scheduler_v1_jobs_proto_goTypes = []any{
 	(JobState)(0),                 // 0: sublet.scheduler.v1.JobState
 	(WaitReason)(0),               // 1: sublet.scheduler.v1.WaitReason
@@ -2194,95 +2348,103 @@ var file_sublet_scheduler_v1_jobs_proto_goTypes = []any{
 	(*JobResponse)(nil),           // 6: sublet.scheduler.v1.JobResponse
 	(*GetJobRequest)(nil),         // 7: sublet.scheduler.v1.GetJobRequest
 	(*CancelJobRequest)(nil),      // 8: sublet.scheduler.v1.CancelJobRequest
-	(*RetryJobRequest)(nil),       // 9: sublet.scheduler.v1.RetryJobRequest
-	(*RetryJobResponse)(nil),      // 10: sublet.scheduler.v1.RetryJobResponse
-	(*ListJobsRequest)(nil),       // 11: sublet.scheduler.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 12: sublet.scheduler.v1.ListJobsResponse
-	(*DescribeJobRequest)(nil),    // 13: sublet.scheduler.v1.DescribeJobRequest
-	(*DescribeJobResponse)(nil),   // 14: sublet.scheduler.v1.DescribeJobResponse
-	(*DescribeTaskRequest)(nil),   // 15: sublet.scheduler.v1.DescribeTaskRequest
-	(*DescribeTaskResponse)(nil),  // 16: sublet.scheduler.v1.DescribeTaskResponse
-	(*ExplainTaskRequest)(nil),    // 17: sublet.scheduler.v1.ExplainTaskRequest
-	(*ExplainTaskResponse)(nil),   // 18: sublet.scheduler.v1.ExplainTaskResponse
-	(*ResourceTime)(nil),          // 19: sublet.scheduler.v1.ResourceTime
-	(*Usage)(nil),                 // 20: sublet.scheduler.v1.Usage
-	(*GetUsageRequest)(nil),       // 21: sublet.scheduler.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),      // 22: sublet.scheduler.v1.GetUsageResponse
-	nil,                           // 23: sublet.scheduler.v1.JobTask.EnvEntry
-	(*JobUsage)(nil),              // 24: sublet.scheduler.v1.JobUsage
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
-	(*v1.File)(nil),               // 27: sublet.v1.File
-	(*v1.Spec)(nil),               // 28: sublet.v1.Spec
-	(TaskState)(0),                // 29: sublet.scheduler.v1.TaskState
-	(*RedactedSpec)(nil),          // 30: sublet.scheduler.v1.RedactedSpec
-	(*TaskHistory)(nil),           // 31: sublet.scheduler.v1.TaskHistory
-	(*Task)(nil),                  // 32: sublet.scheduler.v1.Task
-	(*Attempt)(nil),               // 33: sublet.scheduler.v1.Attempt
+	(*UpdateJobRequest)(nil),      // 9: sublet.scheduler.v1.UpdateJobRequest
+	(*RetryJobRequest)(nil),       // 10: sublet.scheduler.v1.RetryJobRequest
+	(*RetryJobResponse)(nil),      // 11: sublet.scheduler.v1.RetryJobResponse
+	(*ListJobsRequest)(nil),       // 12: sublet.scheduler.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 13: sublet.scheduler.v1.ListJobsResponse
+	(*DescribeJobRequest)(nil),    // 14: sublet.scheduler.v1.DescribeJobRequest
+	(*DescribeJobResponse)(nil),   // 15: sublet.scheduler.v1.DescribeJobResponse
+	(*DescribeTaskRequest)(nil),   // 16: sublet.scheduler.v1.DescribeTaskRequest
+	(*DescribeTaskResponse)(nil),  // 17: sublet.scheduler.v1.DescribeTaskResponse
+	(*ExplainTaskRequest)(nil),    // 18: sublet.scheduler.v1.ExplainTaskRequest
+	(*ExplainTaskResponse)(nil),   // 19: sublet.scheduler.v1.ExplainTaskResponse
+	(*ResourceTime)(nil),          // 20: sublet.scheduler.v1.ResourceTime
+	(*Usage)(nil),                 // 21: sublet.scheduler.v1.Usage
+	(*GetUsageRequest)(nil),       // 22: sublet.scheduler.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),      // 23: sublet.scheduler.v1.GetUsageResponse
+	nil,                           // 24: sublet.scheduler.v1.JobTask.EnvEntry
+	(*JobUsage)(nil),              // 25: sublet.scheduler.v1.JobUsage
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
+	(*v1.File)(nil),               // 28: sublet.v1.File
+	(*v1.Spec)(nil),               // 29: sublet.v1.Spec
+	(TaskState)(0),                // 30: sublet.scheduler.v1.TaskState
+	(*RedactedSpec)(nil),          // 31: sublet.scheduler.v1.RedactedSpec
+	(*TaskHistory)(nil),           // 32: sublet.scheduler.v1.TaskHistory
+	(*Task)(nil),                  // 33: sublet.scheduler.v1.Task
+	(*Attempt)(nil),               // 34: sublet.scheduler.v1.Attempt
 }
 var file_sublet_scheduler_v1_jobs_proto_depIdxs = []int32{
 	0,  // 0: sublet.scheduler.v1.Job.state:type_name -> sublet.scheduler.v1.JobState
-	24, // 1: sublet.scheduler.v1.Job.usage:type_name -> sublet.scheduler.v1.JobUsage
-	25, // 2: sublet.scheduler.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
-	25, // 3: sublet.scheduler.v1.Job.started_at:type_name -> google.protobuf.Timestamp
-	25, // 4: sublet.scheduler.v1.Job.finished_at:type_name -> google.protobuf.Timestamp
-	26, // 5: sublet.scheduler.v1.Job.retry_delay:type_name -> google.protobuf.Duration
-	25, // 6: sublet.scheduler.v1.Job.finish_by:type_name -> google.protobuf.Timestamp
+	25, // 1: sublet.scheduler.v1.Job.usage:type_name -> sublet.scheduler.v1.JobUsage
+	26, // 2: sublet.scheduler.v1.Job.submitted_at:type_name -> google.protobuf.Timestamp
+	26, // 3: sublet.scheduler.v1.Job.started_at:type_name -> google.protobuf.Timestamp
+	26, // 4: sublet.scheduler.v1.Job.finished_at:type_name -> google.protobuf.Timestamp
+	27, // 5: sublet.scheduler.v1.Job.retry_delay:type_name -> google.protobuf.Duration
+	26, // 6: sublet.scheduler.v1.Job.finish_by:type_name -> google.protobuf.Timestamp
 	3,  // 7: sublet.scheduler.v1.Job.estimate:type_name -> sublet.scheduler.v1.Estimate
-	25, // 8: sublet.scheduler.v1.Estimate.finish:type_name -> google.protobuf.Timestamp
-	25, // 9: sublet.scheduler.v1.Estimate.due:type_name -> google.protobuf.Timestamp
-	23, // 10: sublet.scheduler.v1.JobTask.env:type_name -> sublet.scheduler.v1.JobTask.EnvEntry
-	27, // 11: sublet.scheduler.v1.JobTask.files:type_name -> sublet.v1.File
-	28, // 12: sublet.scheduler.v1.SubmitJobRequest.spec:type_name -> sublet.v1.Spec
-	4,  // 13: sublet.scheduler.v1.SubmitJobRequest.tasks:type_name -> sublet.scheduler.v1.JobTask
-	26, // 14: sublet.scheduler.v1.SubmitJobRequest.retry_delay:type_name -> google.protobuf.Duration
-	25, // 15: sublet.scheduler.v1.SubmitJobRequest.finish_by:type_name -> google.protobuf.Timestamp
-	2,  // 16: sublet.scheduler.v1.JobResponse.job:type_name -> sublet.scheduler.v1.Job
-	26, // 17: sublet.scheduler.v1.GetJobRequest.wait:type_name -> google.protobuf.Duration
-	2,  // 18: sublet.scheduler.v1.RetryJobResponse.job:type_name -> sublet.scheduler.v1.Job
-	0,  // 19: sublet.scheduler.v1.ListJobsRequest.states:type_name -> sublet.scheduler.v1.JobState
-	25, // 20: sublet.scheduler.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
-	2,  // 21: sublet.scheduler.v1.ListJobsResponse.jobs:type_name -> sublet.scheduler.v1.Job
-	29, // 22: sublet.scheduler.v1.DescribeJobRequest.states:type_name -> sublet.scheduler.v1.TaskState
-	2,  // 23: sublet.scheduler.v1.DescribeJobResponse.job:type_name -> sublet.scheduler.v1.Job
-	30, // 24: sublet.scheduler.v1.DescribeJobResponse.spec:type_name -> sublet.scheduler.v1.RedactedSpec
-	31, // 25: sublet.scheduler.v1.DescribeJobResponse.tasks:type_name -> sublet.scheduler.v1.TaskHistory
-	32, // 26: sublet.scheduler.v1.DescribeTaskResponse.task:type_name -> sublet.scheduler.v1.Task
-	30, // 27: sublet.scheduler.v1.DescribeTaskResponse.spec:type_name -> sublet.scheduler.v1.RedactedSpec
-	33, // 28: sublet.scheduler.v1.DescribeTaskResponse.attempts:type_name -> sublet.scheduler.v1.Attempt
-	2,  // 29: sublet.scheduler.v1.DescribeTaskResponse.job:type_name -> sublet.scheduler.v1.Job
-	32, // 30: sublet.scheduler.v1.ExplainTaskResponse.task:type_name -> sublet.scheduler.v1.Task
-	1,  // 31: sublet.scheduler.v1.ExplainTaskResponse.reason:type_name -> sublet.scheduler.v1.WaitReason
-	19, // 32: sublet.scheduler.v1.Usage.delivered:type_name -> sublet.scheduler.v1.ResourceTime
-	19, // 33: sublet.scheduler.v1.Usage.lost:type_name -> sublet.scheduler.v1.ResourceTime
-	19, // 34: sublet.scheduler.v1.Usage.idle:type_name -> sublet.scheduler.v1.ResourceTime
-	26, // 35: sublet.scheduler.v1.GetUsageRequest.last:type_name -> google.protobuf.Duration
-	20, // 36: sublet.scheduler.v1.GetUsageResponse.rows:type_name -> sublet.scheduler.v1.Usage
-	20, // 37: sublet.scheduler.v1.GetUsageResponse.total:type_name -> sublet.scheduler.v1.Usage
-	25, // 38: sublet.scheduler.v1.GetUsageResponse.since:type_name -> google.protobuf.Timestamp
-	5,  // 39: sublet.scheduler.v1.JobService.SubmitJob:input_type -> sublet.scheduler.v1.SubmitJobRequest
-	7,  // 40: sublet.scheduler.v1.JobService.GetJob:input_type -> sublet.scheduler.v1.GetJobRequest
-	11, // 41: sublet.scheduler.v1.JobService.ListJobs:input_type -> sublet.scheduler.v1.ListJobsRequest
-	8,  // 42: sublet.scheduler.v1.JobService.CancelJob:input_type -> sublet.scheduler.v1.CancelJobRequest
-	9,  // 43: sublet.scheduler.v1.JobService.RetryJob:input_type -> sublet.scheduler.v1.RetryJobRequest
-	13, // 44: sublet.scheduler.v1.JobService.DescribeJob:input_type -> sublet.scheduler.v1.DescribeJobRequest
-	15, // 45: sublet.scheduler.v1.JobService.DescribeTask:input_type -> sublet.scheduler.v1.DescribeTaskRequest
-	17, // 46: sublet.scheduler.v1.JobService.ExplainTask:input_type -> sublet.scheduler.v1.ExplainTaskRequest
-	21, // 47: sublet.scheduler.v1.JobService.GetUsage:input_type -> sublet.scheduler.v1.GetUsageRequest
-	6,  // 48: sublet.scheduler.v1.JobService.SubmitJob:output_type -> sublet.scheduler.v1.JobResponse
-	6,  // 49: sublet.scheduler.v1.JobService.GetJob:output_type -> sublet.scheduler.v1.JobResponse
-	12, // 50: sublet.scheduler.v1.JobService.ListJobs:output_type -> sublet.scheduler.v1.ListJobsResponse
-	6,  // 51: sublet.scheduler.v1.JobService.CancelJob:output_type -> sublet.scheduler.v1.JobResponse
-	10, // 52: sublet.scheduler.v1.JobService.RetryJob:output_type -> sublet.scheduler.v1.RetryJobResponse
-	14, // 53: sublet.scheduler.v1.JobService.DescribeJob:output_type -> sublet.scheduler.v1.DescribeJobResponse
-	16, // 54: sublet.scheduler.v1.JobService.DescribeTask:output_type -> sublet.scheduler.v1.DescribeTaskResponse
-	18, // 55: sublet.scheduler.v1.JobService.ExplainTask:output_type -> sublet.scheduler.v1.ExplainTaskResponse
-	22, // 56: sublet.scheduler.v1.JobService.GetUsage:output_type -> sublet.scheduler.v1.GetUsageResponse
-	48, // [48:57] is the sub-list for method output_type
-	39, // [39:48] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	27, // 8: sublet.scheduler.v1.Job.deadline:type_name -> google.protobuf.Duration
+	26, // 9: sublet.scheduler.v1.Estimate.finish:type_name -> google.protobuf.Timestamp
+	26, // 10: sublet.scheduler.v1.Estimate.due:type_name -> google.protobuf.Timestamp
+	26, // 11: sublet.scheduler.v1.Estimate.window_from:type_name -> google.protobuf.Timestamp
+	26, // 12: sublet.scheduler.v1.Estimate.window_until:type_name -> google.protobuf.Timestamp
+	24, // 13: sublet.scheduler.v1.JobTask.env:type_name -> sublet.scheduler.v1.JobTask.EnvEntry
+	28, // 14: sublet.scheduler.v1.JobTask.files:type_name -> sublet.v1.File
+	29, // 15: sublet.scheduler.v1.SubmitJobRequest.spec:type_name -> sublet.v1.Spec
+	4,  // 16: sublet.scheduler.v1.SubmitJobRequest.tasks:type_name -> sublet.scheduler.v1.JobTask
+	27, // 17: sublet.scheduler.v1.SubmitJobRequest.retry_delay:type_name -> google.protobuf.Duration
+	26, // 18: sublet.scheduler.v1.SubmitJobRequest.finish_by:type_name -> google.protobuf.Timestamp
+	2,  // 19: sublet.scheduler.v1.JobResponse.job:type_name -> sublet.scheduler.v1.Job
+	27, // 20: sublet.scheduler.v1.GetJobRequest.wait:type_name -> google.protobuf.Duration
+	27, // 21: sublet.scheduler.v1.UpdateJobRequest.deadline:type_name -> google.protobuf.Duration
+	26, // 22: sublet.scheduler.v1.UpdateJobRequest.finish_by:type_name -> google.protobuf.Timestamp
+	2,  // 23: sublet.scheduler.v1.RetryJobResponse.job:type_name -> sublet.scheduler.v1.Job
+	0,  // 24: sublet.scheduler.v1.ListJobsRequest.states:type_name -> sublet.scheduler.v1.JobState
+	26, // 25: sublet.scheduler.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
+	2,  // 26: sublet.scheduler.v1.ListJobsResponse.jobs:type_name -> sublet.scheduler.v1.Job
+	30, // 27: sublet.scheduler.v1.DescribeJobRequest.states:type_name -> sublet.scheduler.v1.TaskState
+	2,  // 28: sublet.scheduler.v1.DescribeJobResponse.job:type_name -> sublet.scheduler.v1.Job
+	31, // 29: sublet.scheduler.v1.DescribeJobResponse.spec:type_name -> sublet.scheduler.v1.RedactedSpec
+	32, // 30: sublet.scheduler.v1.DescribeJobResponse.tasks:type_name -> sublet.scheduler.v1.TaskHistory
+	33, // 31: sublet.scheduler.v1.DescribeTaskResponse.task:type_name -> sublet.scheduler.v1.Task
+	31, // 32: sublet.scheduler.v1.DescribeTaskResponse.spec:type_name -> sublet.scheduler.v1.RedactedSpec
+	34, // 33: sublet.scheduler.v1.DescribeTaskResponse.attempts:type_name -> sublet.scheduler.v1.Attempt
+	2,  // 34: sublet.scheduler.v1.DescribeTaskResponse.job:type_name -> sublet.scheduler.v1.Job
+	33, // 35: sublet.scheduler.v1.ExplainTaskResponse.task:type_name -> sublet.scheduler.v1.Task
+	1,  // 36: sublet.scheduler.v1.ExplainTaskResponse.reason:type_name -> sublet.scheduler.v1.WaitReason
+	20, // 37: sublet.scheduler.v1.Usage.delivered:type_name -> sublet.scheduler.v1.ResourceTime
+	20, // 38: sublet.scheduler.v1.Usage.lost:type_name -> sublet.scheduler.v1.ResourceTime
+	20, // 39: sublet.scheduler.v1.Usage.idle:type_name -> sublet.scheduler.v1.ResourceTime
+	27, // 40: sublet.scheduler.v1.GetUsageRequest.last:type_name -> google.protobuf.Duration
+	21, // 41: sublet.scheduler.v1.GetUsageResponse.rows:type_name -> sublet.scheduler.v1.Usage
+	21, // 42: sublet.scheduler.v1.GetUsageResponse.total:type_name -> sublet.scheduler.v1.Usage
+	26, // 43: sublet.scheduler.v1.GetUsageResponse.since:type_name -> google.protobuf.Timestamp
+	5,  // 44: sublet.scheduler.v1.JobService.SubmitJob:input_type -> sublet.scheduler.v1.SubmitJobRequest
+	7,  // 45: sublet.scheduler.v1.JobService.GetJob:input_type -> sublet.scheduler.v1.GetJobRequest
+	12, // 46: sublet.scheduler.v1.JobService.ListJobs:input_type -> sublet.scheduler.v1.ListJobsRequest
+	8,  // 47: sublet.scheduler.v1.JobService.CancelJob:input_type -> sublet.scheduler.v1.CancelJobRequest
+	10, // 48: sublet.scheduler.v1.JobService.RetryJob:input_type -> sublet.scheduler.v1.RetryJobRequest
+	9,  // 49: sublet.scheduler.v1.JobService.UpdateJob:input_type -> sublet.scheduler.v1.UpdateJobRequest
+	14, // 50: sublet.scheduler.v1.JobService.DescribeJob:input_type -> sublet.scheduler.v1.DescribeJobRequest
+	16, // 51: sublet.scheduler.v1.JobService.DescribeTask:input_type -> sublet.scheduler.v1.DescribeTaskRequest
+	18, // 52: sublet.scheduler.v1.JobService.ExplainTask:input_type -> sublet.scheduler.v1.ExplainTaskRequest
+	22, // 53: sublet.scheduler.v1.JobService.GetUsage:input_type -> sublet.scheduler.v1.GetUsageRequest
+	6,  // 54: sublet.scheduler.v1.JobService.SubmitJob:output_type -> sublet.scheduler.v1.JobResponse
+	6,  // 55: sublet.scheduler.v1.JobService.GetJob:output_type -> sublet.scheduler.v1.JobResponse
+	13, // 56: sublet.scheduler.v1.JobService.ListJobs:output_type -> sublet.scheduler.v1.ListJobsResponse
+	6,  // 57: sublet.scheduler.v1.JobService.CancelJob:output_type -> sublet.scheduler.v1.JobResponse
+	11, // 58: sublet.scheduler.v1.JobService.RetryJob:output_type -> sublet.scheduler.v1.RetryJobResponse
+	6,  // 59: sublet.scheduler.v1.JobService.UpdateJob:output_type -> sublet.scheduler.v1.JobResponse
+	15, // 60: sublet.scheduler.v1.JobService.DescribeJob:output_type -> sublet.scheduler.v1.DescribeJobResponse
+	17, // 61: sublet.scheduler.v1.JobService.DescribeTask:output_type -> sublet.scheduler.v1.DescribeTaskResponse
+	19, // 62: sublet.scheduler.v1.JobService.ExplainTask:output_type -> sublet.scheduler.v1.ExplainTaskResponse
+	23, // 63: sublet.scheduler.v1.JobService.GetUsage:output_type -> sublet.scheduler.v1.GetUsageResponse
+	54, // [54:64] is the sub-list for method output_type
+	44, // [44:54] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_sublet_scheduler_v1_jobs_proto_init() }
@@ -2292,13 +2454,15 @@ func file_sublet_scheduler_v1_jobs_proto_init() {
 	}
 	file_sublet_scheduler_v1_attempts_proto_init()
 	file_sublet_scheduler_v1_queue_proto_init()
+	file_sublet_scheduler_v1_jobs_proto_msgTypes[0].OneofWrappers = []any{}
+	file_sublet_scheduler_v1_jobs_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_scheduler_v1_jobs_proto_rawDesc), len(file_sublet_scheduler_v1_jobs_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

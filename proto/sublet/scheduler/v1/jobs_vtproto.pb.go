@@ -51,6 +51,7 @@ func (m *Job) CloneVT() *Job {
 	r.FinishBy = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.FinishBy).CloneVT())
 	r.Reruns = m.Reruns
 	r.Estimate = m.Estimate.CloneVT()
+	r.Deadline = (*durationpb.Duration)((*durationpb1.Duration)(m.Deadline).CloneVT())
 	if rhs := m.After; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -65,6 +66,10 @@ func (m *Job) CloneVT() *Job {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AfterAny = tmpContainer
+	}
+	if rhs := m.Priority; rhs != nil {
+		tmpVal := *rhs
+		r.Priority = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -86,6 +91,9 @@ func (m *Estimate) CloneVT() *Estimate {
 	r.LowerBound = m.LowerBound
 	r.Due = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.Due).CloneVT())
 	r.AtRisk = m.AtRisk
+	r.Window = m.Window
+	r.WindowFrom = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.WindowFrom).CloneVT())
+	r.WindowUntil = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.WindowUntil).CloneVT())
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)

@@ -923,9 +923,11 @@ type GetReplicaResponse struct {
 	// Where it runs, if it was told.
 	Zone string `protobuf:"bytes,9,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The names of the replicas that vote, as it knows them.
-	Voters        []string `protobuf:"bytes,10,rep,name=voters,proto3" json:"voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Voters []string `protobuf:"bytes,10,rep,name=voters,proto3" json:"voters,omitempty"`
+	// For people: why its folder may have secrets that its first --secrets-key does not protect. Empty if it has none.
+	SecretsWarning string `protobuf:"bytes,11,opt,name=secrets_warning,json=secretsWarning,proto3" json:"secrets_warning,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetReplicaResponse) Reset() {
@@ -1028,6 +1030,13 @@ func (x *GetReplicaResponse) GetVoters() []string {
 	return nil
 }
 
+func (x *GetReplicaResponse) GetSecretsWarning() string {
+	if x != nil {
+		return x.SecretsWarning
+	}
+	return ""
+}
+
 var File_sublet_scheduler_v1_queue_proto protoreflect.FileDescriptor
 
 const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
@@ -1093,7 +1102,7 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"?\n" +
 	"\x0eCancelResponse\x12-\n" +
 	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\"\x13\n" +
-	"\x11GetReplicaRequest\"\xad\x02\n" +
+	"\x11GetReplicaRequest\"\xd6\x02\n" +
 	"\x12GetReplicaResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x18\n" +
@@ -1106,7 +1115,8 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"losesLarge\x12\x12\n" +
 	"\x04zone\x18\t \x01(\tR\x04zone\x12\x16\n" +
 	"\x06voters\x18\n" +
-	" \x03(\tR\x06voters*\xba\x01\n" +
+	" \x03(\tR\x06voters\x12'\n" +
+	"\x0fsecrets_warning\x18\v \x01(\tR\x0esecretsWarning*\xba\x01\n" +
 	"\tTaskState\x12\x1a\n" +
 	"\x16TASK_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11TASK_STATE_QUEUED\x10\x01\x12\x17\n" +

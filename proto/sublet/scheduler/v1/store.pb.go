@@ -638,7 +638,9 @@ type Change struct {
 	// Set now and then. It replaces the last.
 	RecentUse *RecentUse `protobuf:"bytes,45,opt,name=recent_use,json=recentUse,proto3" json:"recent_use,omitempty"`
 	// No broker answered, so the ledger may never learn of this change or of those just before it.
-	Unwitnessed   bool `protobuf:"varint,76,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
+	Unwitnessed bool `protobuf:"varint,76,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
+	// Set if the queue takes up another key for its secrets. Each replica seals those that it has with that key.
+	SecretsKey    string `protobuf:"bytes,77,opt,name=secrets_key,json=secretsKey,proto3" json:"secrets_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +771,13 @@ func (x *Change) GetUnwitnessed() bool {
 		return x.Unwitnessed
 	}
 	return false
+}
+
+func (x *Change) GetSecretsKey() string {
+	if x != nil {
+		return x.SecretsKey
+	}
+	return ""
 }
 
 // The part of the pool that each team has lately held, as a moving average.
@@ -1276,11 +1285,14 @@ func (x *Teams) GetPolicyVersion() uint64 {
 	return 0
 }
 
-// A secret. One with no value is deleted.
+// A secret. One with neither kind of value is deleted.
 type SecretRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Secret        *Secret                `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Secret *Secret                `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	// Only releases before 0.6.0 stored this.
+	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// The value under the queue's key, by AES-256-GCM: the nonce, the ciphertext and the tag.
+	Sealed        []byte `protobuf:"bytes,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1325,6 +1337,13 @@ func (x *SecretRow) GetSecret() *Secret {
 func (x *SecretRow) GetValue() []byte {
 	if x != nil {
 		return x.Value
+	}
+	return nil
+}
+
+func (x *SecretRow) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
 	}
 	return nil
 }
@@ -1479,9 +1498,11 @@ type Row struct {
 	// It was cancelled by its own id, so only a retry of its own job revives it.
 	Dismissed bool `protobuf:"varint,48,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
 	// It is in a group, and what its end counts as depends on those of the other members.
-	Undecided     bool `protobuf:"varint,49,opt,name=undecided,proto3" json:"undecided,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Undecided bool `protobuf:"varint,49,opt,name=undecided,proto3" json:"undecided,omitempty"`
+	// Its spec's, rounded up. Only format 4 and later have it.
+	DeadlineSeconds uint32 `protobuf:"varint,80,opt,name=deadline_seconds,json=deadlineSeconds,proto3" json:"deadline_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -1766,6 +1787,13 @@ func (x *Row) GetUndecided() bool {
 	return false
 }
 
+func (x *Row) GetDeadlineSeconds() uint32 {
+	if x != nil {
+		return x.DeadlineSeconds
+	}
+	return 0
+}
+
 // A key, and the task that it names.
 type KeyRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1918,12 +1946,16 @@ type Head struct {
 	// The group has one member.
 	Alone bool `protobuf:"varint,5,opt,name=alone,proto3" json:"alone,omitempty"`
 	// Of the last change.
-	Sequence      uint64    `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Progress      *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
-	Keyed         *History  `protobuf:"bytes,8,opt,name=keyed,proto3" json:"keyed,omitempty"`
-	Unkeyed       *History  `protobuf:"bytes,9,opt,name=unkeyed,proto3" json:"unkeyed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence uint64    `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Progress *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
+	Keyed    *History  `protobuf:"bytes,8,opt,name=keyed,proto3" json:"keyed,omitempty"`
+	Unkeyed  *History  `protobuf:"bytes,9,opt,name=unkeyed,proto3" json:"unkeyed,omitempty"`
+	// Names the key with which every secret is sealed, by the start of its SHA-256 digest. Empty until the queue has one.
+	SecretsKey string `protobuf:"bytes,10,opt,name=secrets_key,json=secretsKey,proto3" json:"secrets_key,omitempty"`
+	// The change that brought that key.
+	SecretsKeySince uint64 `protobuf:"varint,11,opt,name=secrets_key_since,json=secretsKeySince,proto3" json:"secrets_key_since,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -2017,6 +2049,20 @@ func (x *Head) GetUnkeyed() *History {
 		return x.Unkeyed
 	}
 	return nil
+}
+
+func (x *Head) GetSecretsKey() string {
+	if x != nil {
+		return x.SecretsKey
+	}
+	return ""
+}
+
+func (x *Head) GetSecretsKeySince() uint64 {
+	if x != nil {
+		return x.SecretsKeySince
+	}
+	return 0
 }
 
 // The bounds of a table of Finished, whose records are numbered in order.
@@ -2135,7 +2181,7 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"restOnNode\".\n" +
 	"\bAddition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04spec\x18\x02 \x01(\fR\x04spec\"\xbc\x05\n" +
+	"\x04spec\x18\x02 \x01(\fR\x04spec\"\xdd\x05\n" +
 	"\x06Change\x129\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1d.sublet.scheduler.v1.ProgressR\bprogress\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12/\n" +
@@ -2151,7 +2197,9 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x13deleted_checkpoints\x18( \x03(\x04R\x12deletedCheckpoints\x12=\n" +
 	"\n" +
 	"recent_use\x18- \x01(\v2\x1e.sublet.scheduler.v1.RecentUseR\trecentUse\x12 \n" +
-	"\vunwitnessed\x18L \x01(\bR\vunwitnessed\"\x8b\x01\n" +
+	"\vunwitnessed\x18L \x01(\bR\vunwitnessed\x12\x1f\n" +
+	"\vsecrets_key\x18M \x01(\tR\n" +
+	"secretsKey\"\x8b\x01\n" +
 	"\tRecentUse\x12C\n" +
 	"\aby_team\x18\x01 \x03(\v2*.sublet.scheduler.v1.RecentUse.ByTeamEntryR\x06byTeam\x1a9\n" +
 	"\vByTeamEntry\x12\x10\n" +
@@ -2198,10 +2246,11 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x05Teams\x12%\n" +
 	"\x05teams\x18\x01 \x03(\v2\x0f.sublet.v1.TeamR\x05teams\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12%\n" +
-	"\x0epolicy_version\x18\x03 \x01(\x04R\rpolicyVersion\"[\n" +
+	"\x0epolicy_version\x18\x03 \x01(\x04R\rpolicyVersion\"x\n" +
 	"\tSecretRow\x123\n" +
 	"\x06secret\x18\x01 \x01(\v2\x1b.sublet.scheduler.v1.SecretR\x06secret\x12\x19\n" +
-	"\x05value\x18\x02 \x01(\fB\x03\x80\x01\x01R\x05value\"\xd8\x01\n" +
+	"\x05value\x18\x02 \x01(\fB\x03\x80\x01\x01R\x05value\x12\x1b\n" +
+	"\x06sealed\x18\x03 \x01(\fB\x03\x80\x01\x01R\x06sealed\"\xd8\x01\n" +
 	"\bProgress\x12\x1b\n" +
 	"\tnext_task\x18\x01 \x01(\x04R\bnextTask\x12\x1c\n" +
 	"\tsubmitted\x18\x02 \x01(\x04R\tsubmitted\x12\x1f\n" +
@@ -2212,7 +2261,7 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"gap_micros\x18\x05 \x01(\x03R\tgapMicros\x12\x18\n" +
 	"\avouched\x18\x06 \x01(\x04R\avouched\x12\x18\n" +
-	"\asession\x18\a \x01(\x04R\asession\"\xa7\b\n" +
+	"\asession\x18\a \x01(\x04R\asession\"\xd2\b\n" +
 	"\x03Row\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
@@ -2256,7 +2305,8 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\brequests\x18. \x01(\rR\brequests\x12\x18\n" +
 	"\arevived\x18/ \x01(\bR\arevived\x12\x1c\n" +
 	"\tdismissed\x180 \x01(\bR\tdismissed\x12\x1c\n" +
-	"\tundecided\x181 \x01(\bR\tundecided\"X\n" +
+	"\tundecided\x181 \x01(\bR\tundecided\x12)\n" +
+	"\x10deadline_seconds\x18P \x01(\rR\x0fdeadlineSeconds\"X\n" +
 	"\x06KeyRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x10\n" +
@@ -2267,7 +2317,7 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"age_micros\x18\x01 \x01(\x03R\tageMicros\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x14\n" +
 	"\x05named\x18\x03 \x03(\x04R\x05named\x12\x1c\n" +
-	"\tattempted\x18< \x03(\x04R\tattempted\"\xb7\x02\n" +
+	"\tattempted\x18< \x03(\x04R\tattempted\"\x84\x03\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x12\n" +
@@ -2277,7 +2327,11 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x129\n" +
 	"\bprogress\x18\a \x01(\v2\x1d.sublet.scheduler.v1.ProgressR\bprogress\x122\n" +
 	"\x05keyed\x18\b \x01(\v2\x1c.sublet.scheduler.v1.HistoryR\x05keyed\x126\n" +
-	"\aunkeyed\x18\t \x01(\v2\x1c.sublet.scheduler.v1.HistoryR\aunkeyed\"I\n" +
+	"\aunkeyed\x18\t \x01(\v2\x1c.sublet.scheduler.v1.HistoryR\aunkeyed\x12\x1f\n" +
+	"\vsecrets_key\x18\n" +
+	" \x01(\tR\n" +
+	"secretsKey\x12*\n" +
+	"\x11secrets_key_since\x18\v \x01(\x04R\x0fsecretsKeySince\"I\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x14\n" +

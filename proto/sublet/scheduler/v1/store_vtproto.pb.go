@@ -49,6 +49,13 @@ func (m *Row) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeadlineSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadlineSeconds))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.RedactedSpec) > 0 {
 		i -= len(m.RedactedSpec)
 		copy(dAtA[i:], m.RedactedSpec)
@@ -465,6 +472,9 @@ func (m *Row) SizeVT() (n int) {
 	l = len(m.RedactedSpec)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeadlineSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeadlineSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1338,6 +1348,25 @@ func (m *Row) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.RedactedSpec = []byte{}
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadlineSeconds", wireType)
+			}
+			m.DeadlineSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadlineSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,6 +56,21 @@ const (
 	// OperatorServiceGetHeatMapProcedure is the fully-qualified name of the OperatorService's
 	// GetHeatMap RPC.
 	OperatorServiceGetHeatMapProcedure = "/sublet.v1.OperatorService/GetHeatMap"
+	// OperatorServiceListServicesProcedure is the fully-qualified name of the OperatorService's
+	// ListServices RPC.
+	OperatorServiceListServicesProcedure = "/sublet.v1.OperatorService/ListServices"
+	// OperatorServiceGetServiceProcedure is the fully-qualified name of the OperatorService's
+	// GetService RPC.
+	OperatorServiceGetServiceProcedure = "/sublet.v1.OperatorService/GetService"
+	// OperatorServiceListSurgeRecordsProcedure is the fully-qualified name of the OperatorService's
+	// ListSurgeRecords RPC.
+	OperatorServiceListSurgeRecordsProcedure = "/sublet.v1.OperatorService/ListSurgeRecords"
+	// OperatorServicePauseServiceProcedure is the fully-qualified name of the OperatorService's
+	// PauseService RPC.
+	OperatorServicePauseServiceProcedure = "/sublet.v1.OperatorService/PauseService"
+	// OperatorServiceResumeServiceProcedure is the fully-qualified name of the OperatorService's
+	// ResumeService RPC.
+	OperatorServiceResumeServiceProcedure = "/sublet.v1.OperatorService/ResumeService"
 	// OperatorServiceGetPolicyProcedure is the fully-qualified name of the OperatorService's GetPolicy
 	// RPC.
 	OperatorServiceGetPolicyProcedure = "/sublet.v1.OperatorService/GetPolicy"
@@ -106,6 +121,17 @@ type OperatorServiceClient interface {
 	ListLiveUsage(context.Context, *v1.ListLiveUsageRequest) (*v1.ListLiveUsageResponse, error)
 	// Returns eight bytes for each linked node.
 	GetHeatMap(context.Context, *v1.GetHeatMapRequest) (*v1.GetHeatMapResponse, error)
+	// Lists the services that linked nodes run, each summed over the fleet.
+	ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error)
+	// Returns one service, and its worst nodes. One that runs nowhere has no nodes.
+	GetService(context.Context, *v1.GetServiceRequest) (*v1.GetServiceResponse, error)
+	// Returns this broker's records of the services whose worst surges are learned. Brokers ask each other for them.
+	ListSurgeRecords(context.Context, *v1.ListSurgeRecordsRequest) (*v1.ListSurgeRecordsResponse, error)
+	// Closes each node that runs a service, or comes to run it, for a time. Batch work there is killed within 15 s.
+	// Like a cordon, a pause is kept beside the policy, needs a ticket, and is listed by ListClosures.
+	PauseService(context.Context, *v1.PauseServiceRequest) (*v1.PolicyResponse, error)
+	// Ends a pause early.
+	ResumeService(context.Context, *v1.ResumeServiceRequest) (*v1.PolicyResponse, error)
 	// Returns a version of the policy.
 	GetPolicy(context.Context, *v1.GetPolicyRequest) (*v1.PolicyResponse, error)
 	// Lists the versions that can be rolled back to, newest first, without their sources.
@@ -123,7 +149,7 @@ type OperatorServiceClient interface {
 	// Lifts a cordon or a drain.
 	Uncordon(context.Context, *v1.UncordonRequest) (*v1.PolicyResponse, error)
 	// Throws or resets the stop switch, which closes every grant and kills batch work within 10 s.
-	// A reset is aborted until it is repeated with the Sublet-Ticket header of that refusal.
+	// A reset, like every other change of the policy, is aborted until it is repeated with the Sublet-Ticket header of that refusal.
 	SetStop(context.Context, *v1.SetStopRequest) (*v1.PolicyResponse, error)
 	// Lists what those four calls have closed: stop switches first, then pools, then nodes by name. It needs a quorum.
 	ListClosures(context.Context, *v1.ListClosuresRequest) (*v1.ListClosuresResponse, error)
@@ -191,6 +217,39 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			baseURL+OperatorServiceGetHeatMapProcedure,
 			connect.WithSchema(operatorServiceMethods.ByName("GetHeatMap")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listServices: connect.NewClient[v1.ListServicesRequest, v1.ListServicesResponse](
+			httpClient,
+			baseURL+OperatorServiceListServicesProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ListServices")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getService: connect.NewClient[v1.GetServiceRequest, v1.GetServiceResponse](
+			httpClient,
+			baseURL+OperatorServiceGetServiceProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("GetService")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listSurgeRecords: connect.NewClient[v1.ListSurgeRecordsRequest, v1.ListSurgeRecordsResponse](
+			httpClient,
+			baseURL+OperatorServiceListSurgeRecordsProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ListSurgeRecords")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		pauseService: connect.NewClient[v1.PauseServiceRequest, v1.PolicyResponse](
+			httpClient,
+			baseURL+OperatorServicePauseServiceProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("PauseService")),
+			connect.WithClientOptions(opts...),
+		),
+		resumeService: connect.NewClient[v1.ResumeServiceRequest, v1.PolicyResponse](
+			httpClient,
+			baseURL+OperatorServiceResumeServiceProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ResumeService")),
 			connect.WithClientOptions(opts...),
 		),
 		getPolicy: connect.NewClient[v1.GetPolicyRequest, v1.PolicyResponse](
@@ -282,6 +341,11 @@ type operatorServiceClient struct {
 	getNode          *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
 	listLiveUsage    *connect.Client[v1.ListLiveUsageRequest, v1.ListLiveUsageResponse]
 	getHeatMap       *connect.Client[v1.GetHeatMapRequest, v1.GetHeatMapResponse]
+	listServices     *connect.Client[v1.ListServicesRequest, v1.ListServicesResponse]
+	getService       *connect.Client[v1.GetServiceRequest, v1.GetServiceResponse]
+	listSurgeRecords *connect.Client[v1.ListSurgeRecordsRequest, v1.ListSurgeRecordsResponse]
+	pauseService     *connect.Client[v1.PauseServiceRequest, v1.PolicyResponse]
+	resumeService    *connect.Client[v1.ResumeServiceRequest, v1.PolicyResponse]
 	getPolicy        *connect.Client[v1.GetPolicyRequest, v1.PolicyResponse]
 	listPolicies     *connect.Client[v1.ListPoliciesRequest, v1.ListPoliciesResponse]
 	previewPolicy    *connect.Client[v1.PreviewPolicyRequest, v1.PreviewPolicyResponse]
@@ -353,6 +417,51 @@ func (c *operatorServiceClient) ListLiveUsage(ctx context.Context, req *v1.ListL
 // GetHeatMap calls sublet.v1.OperatorService.GetHeatMap.
 func (c *operatorServiceClient) GetHeatMap(ctx context.Context, req *v1.GetHeatMapRequest) (*v1.GetHeatMapResponse, error) {
 	response, err := c.getHeatMap.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListServices calls sublet.v1.OperatorService.ListServices.
+func (c *operatorServiceClient) ListServices(ctx context.Context, req *v1.ListServicesRequest) (*v1.ListServicesResponse, error) {
+	response, err := c.listServices.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetService calls sublet.v1.OperatorService.GetService.
+func (c *operatorServiceClient) GetService(ctx context.Context, req *v1.GetServiceRequest) (*v1.GetServiceResponse, error) {
+	response, err := c.getService.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListSurgeRecords calls sublet.v1.OperatorService.ListSurgeRecords.
+func (c *operatorServiceClient) ListSurgeRecords(ctx context.Context, req *v1.ListSurgeRecordsRequest) (*v1.ListSurgeRecordsResponse, error) {
+	response, err := c.listSurgeRecords.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PauseService calls sublet.v1.OperatorService.PauseService.
+func (c *operatorServiceClient) PauseService(ctx context.Context, req *v1.PauseServiceRequest) (*v1.PolicyResponse, error) {
+	response, err := c.pauseService.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ResumeService calls sublet.v1.OperatorService.ResumeService.
+func (c *operatorServiceClient) ResumeService(ctx context.Context, req *v1.ResumeServiceRequest) (*v1.PolicyResponse, error) {
+	response, err := c.resumeService.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -483,6 +592,17 @@ type OperatorServiceHandler interface {
 	ListLiveUsage(context.Context, *v1.ListLiveUsageRequest) (*v1.ListLiveUsageResponse, error)
 	// Returns eight bytes for each linked node.
 	GetHeatMap(context.Context, *v1.GetHeatMapRequest) (*v1.GetHeatMapResponse, error)
+	// Lists the services that linked nodes run, each summed over the fleet.
+	ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error)
+	// Returns one service, and its worst nodes. One that runs nowhere has no nodes.
+	GetService(context.Context, *v1.GetServiceRequest) (*v1.GetServiceResponse, error)
+	// Returns this broker's records of the services whose worst surges are learned. Brokers ask each other for them.
+	ListSurgeRecords(context.Context, *v1.ListSurgeRecordsRequest) (*v1.ListSurgeRecordsResponse, error)
+	// Closes each node that runs a service, or comes to run it, for a time. Batch work there is killed within 15 s.
+	// Like a cordon, a pause is kept beside the policy, needs a ticket, and is listed by ListClosures.
+	PauseService(context.Context, *v1.PauseServiceRequest) (*v1.PolicyResponse, error)
+	// Ends a pause early.
+	ResumeService(context.Context, *v1.ResumeServiceRequest) (*v1.PolicyResponse, error)
 	// Returns a version of the policy.
 	GetPolicy(context.Context, *v1.GetPolicyRequest) (*v1.PolicyResponse, error)
 	// Lists the versions that can be rolled back to, newest first, without their sources.
@@ -500,7 +620,7 @@ type OperatorServiceHandler interface {
 	// Lifts a cordon or a drain.
 	Uncordon(context.Context, *v1.UncordonRequest) (*v1.PolicyResponse, error)
 	// Throws or resets the stop switch, which closes every grant and kills batch work within 10 s.
-	// A reset is aborted until it is repeated with the Sublet-Ticket header of that refusal.
+	// A reset, like every other change of the policy, is aborted until it is repeated with the Sublet-Ticket header of that refusal.
 	SetStop(context.Context, *v1.SetStopRequest) (*v1.PolicyResponse, error)
 	// Lists what those four calls have closed: stop switches first, then pools, then nodes by name. It needs a quorum.
 	ListClosures(context.Context, *v1.ListClosuresRequest) (*v1.ListClosuresResponse, error)
@@ -564,6 +684,39 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		svc.GetHeatMap,
 		connect.WithSchema(operatorServiceMethods.ByName("GetHeatMap")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceListServicesHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceListServicesProcedure,
+		svc.ListServices,
+		connect.WithSchema(operatorServiceMethods.ByName("ListServices")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceGetServiceHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceGetServiceProcedure,
+		svc.GetService,
+		connect.WithSchema(operatorServiceMethods.ByName("GetService")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceListSurgeRecordsHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceListSurgeRecordsProcedure,
+		svc.ListSurgeRecords,
+		connect.WithSchema(operatorServiceMethods.ByName("ListSurgeRecords")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServicePauseServiceHandler := connect.NewUnaryHandlerSimple(
+		OperatorServicePauseServiceProcedure,
+		svc.PauseService,
+		connect.WithSchema(operatorServiceMethods.ByName("PauseService")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceResumeServiceHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceResumeServiceProcedure,
+		svc.ResumeService,
+		connect.WithSchema(operatorServiceMethods.ByName("ResumeService")),
 		connect.WithHandlerOptions(opts...),
 	)
 	operatorServiceGetPolicyHandler := connect.NewUnaryHandlerSimple(
@@ -659,6 +812,16 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceListLiveUsageHandler.ServeHTTP(w, r)
 		case OperatorServiceGetHeatMapProcedure:
 			operatorServiceGetHeatMapHandler.ServeHTTP(w, r)
+		case OperatorServiceListServicesProcedure:
+			operatorServiceListServicesHandler.ServeHTTP(w, r)
+		case OperatorServiceGetServiceProcedure:
+			operatorServiceGetServiceHandler.ServeHTTP(w, r)
+		case OperatorServiceListSurgeRecordsProcedure:
+			operatorServiceListSurgeRecordsHandler.ServeHTTP(w, r)
+		case OperatorServicePauseServiceProcedure:
+			operatorServicePauseServiceHandler.ServeHTTP(w, r)
+		case OperatorServiceResumeServiceProcedure:
+			operatorServiceResumeServiceHandler.ServeHTTP(w, r)
 		case OperatorServiceGetPolicyProcedure:
 			operatorServiceGetPolicyHandler.ServeHTTP(w, r)
 		case OperatorServiceListPoliciesProcedure:
@@ -718,6 +881,26 @@ func (UnimplementedOperatorServiceHandler) ListLiveUsage(context.Context, *v1.Li
 
 func (UnimplementedOperatorServiceHandler) GetHeatMap(context.Context, *v1.GetHeatMapRequest) (*v1.GetHeatMapResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.OperatorService.GetHeatMap is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.OperatorService.ListServices is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) GetService(context.Context, *v1.GetServiceRequest) (*v1.GetServiceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.OperatorService.GetService is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ListSurgeRecords(context.Context, *v1.ListSurgeRecordsRequest) (*v1.ListSurgeRecordsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.OperatorService.ListSurgeRecords is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) PauseService(context.Context, *v1.PauseServiceRequest) (*v1.PolicyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.OperatorService.PauseService is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ResumeService(context.Context, *v1.ResumeServiceRequest) (*v1.PolicyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.OperatorService.ResumeService is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) GetPolicy(context.Context, *v1.GetPolicyRequest) (*v1.PolicyResponse, error) {

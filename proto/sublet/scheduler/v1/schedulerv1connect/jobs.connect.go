@@ -45,6 +45,8 @@ const (
 	JobServiceCancelJobProcedure = "/sublet.scheduler.v1.JobService/CancelJob"
 	// JobServiceRetryJobProcedure is the fully-qualified name of the JobService's RetryJob RPC.
 	JobServiceRetryJobProcedure = "/sublet.scheduler.v1.JobService/RetryJob"
+	// JobServiceUpdateJobProcedure is the fully-qualified name of the JobService's UpdateJob RPC.
+	JobServiceUpdateJobProcedure = "/sublet.scheduler.v1.JobService/UpdateJob"
 	// JobServiceDescribeJobProcedure is the fully-qualified name of the JobService's DescribeJob RPC.
 	JobServiceDescribeJobProcedure = "/sublet.scheduler.v1.JobService/DescribeJob"
 	// JobServiceDescribeTaskProcedure is the fully-qualified name of the JobService's DescribeTask RPC.
@@ -70,6 +72,9 @@ type JobServiceClient interface {
 	// were cancelled because of this one. It is the only call that changes a final state. A job that succeeded stays as it is.
 	// It is failed_precondition after CancelJob, and while a job that this one needs has not succeeded and is final.
 	RetryJob(context.Context, *v1.RetryJobRequest) (*v1.RetryJobResponse, error)
+	// Changes the terms of a job's tasks that have not started, and of every later attempt. A container that runs keeps its own.
+	// It is failed_precondition for a final job, and while a scheduler is older than 0.6.0. The priority is checked as by SubmitJob.
+	UpdateJob(context.Context, *v1.UpdateJobRequest) (*v1.JobResponse, error)
 	// Returns a job with its spec, and a page of its tasks with their attempts.
 	DescribeJob(context.Context, *v1.DescribeJobRequest) (*v1.DescribeJobResponse, error)
 	// Returns a task with its spec and its attempts.
@@ -123,6 +128,12 @@ func NewJobServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(jobServiceMethods.ByName("RetryJob")),
 			connect.WithClientOptions(opts...),
 		),
+		updateJob: connect.NewClient[v1.UpdateJobRequest, v1.JobResponse](
+			httpClient,
+			baseURL+JobServiceUpdateJobProcedure,
+			connect.WithSchema(jobServiceMethods.ByName("UpdateJob")),
+			connect.WithClientOptions(opts...),
+		),
 		describeJob: connect.NewClient[v1.DescribeJobRequest, v1.DescribeJobResponse](
 			httpClient,
 			baseURL+JobServiceDescribeJobProcedure,
@@ -161,6 +172,7 @@ type jobServiceClient struct {
 	listJobs     *connect.Client[v1.ListJobsRequest, v1.ListJobsResponse]
 	cancelJob    *connect.Client[v1.CancelJobRequest, v1.JobResponse]
 	retryJob     *connect.Client[v1.RetryJobRequest, v1.RetryJobResponse]
+	updateJob    *connect.Client[v1.UpdateJobRequest, v1.JobResponse]
 	describeJob  *connect.Client[v1.DescribeJobRequest, v1.DescribeJobResponse]
 	describeTask *connect.Client[v1.DescribeTaskRequest, v1.DescribeTaskResponse]
 	explainTask  *connect.Client[v1.ExplainTaskRequest, v1.ExplainTaskResponse]
@@ -206,6 +218,15 @@ func (c *jobServiceClient) CancelJob(ctx context.Context, req *v1.CancelJobReque
 // RetryJob calls sublet.scheduler.v1.JobService.RetryJob.
 func (c *jobServiceClient) RetryJob(ctx context.Context, req *v1.RetryJobRequest) (*v1.RetryJobResponse, error) {
 	response, err := c.retryJob.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdateJob calls sublet.scheduler.v1.JobService.UpdateJob.
+func (c *jobServiceClient) UpdateJob(ctx context.Context, req *v1.UpdateJobRequest) (*v1.JobResponse, error) {
+	response, err := c.updateJob.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -263,6 +284,9 @@ type JobServiceHandler interface {
 	// were cancelled because of this one. It is the only call that changes a final state. A job that succeeded stays as it is.
 	// It is failed_precondition after CancelJob, and while a job that this one needs has not succeeded and is final.
 	RetryJob(context.Context, *v1.RetryJobRequest) (*v1.RetryJobResponse, error)
+	// Changes the terms of a job's tasks that have not started, and of every later attempt. A container that runs keeps its own.
+	// It is failed_precondition for a final job, and while a scheduler is older than 0.6.0. The priority is checked as by SubmitJob.
+	UpdateJob(context.Context, *v1.UpdateJobRequest) (*v1.JobResponse, error)
 	// Returns a job with its spec, and a page of its tasks with their attempts.
 	DescribeJob(context.Context, *v1.DescribeJobRequest) (*v1.DescribeJobResponse, error)
 	// Returns a task with its spec and its attempts.
@@ -312,6 +336,12 @@ func NewJobServiceHandler(svc JobServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(jobServiceMethods.ByName("RetryJob")),
 		connect.WithHandlerOptions(opts...),
 	)
+	jobServiceUpdateJobHandler := connect.NewUnaryHandlerSimple(
+		JobServiceUpdateJobProcedure,
+		svc.UpdateJob,
+		connect.WithSchema(jobServiceMethods.ByName("UpdateJob")),
+		connect.WithHandlerOptions(opts...),
+	)
 	jobServiceDescribeJobHandler := connect.NewUnaryHandlerSimple(
 		JobServiceDescribeJobProcedure,
 		svc.DescribeJob,
@@ -352,6 +382,8 @@ func NewJobServiceHandler(svc JobServiceHandler, opts ...connect.HandlerOption) 
 			jobServiceCancelJobHandler.ServeHTTP(w, r)
 		case JobServiceRetryJobProcedure:
 			jobServiceRetryJobHandler.ServeHTTP(w, r)
+		case JobServiceUpdateJobProcedure:
+			jobServiceUpdateJobHandler.ServeHTTP(w, r)
 		case JobServiceDescribeJobProcedure:
 			jobServiceDescribeJobHandler.ServeHTTP(w, r)
 		case JobServiceDescribeTaskProcedure:
@@ -387,6 +419,10 @@ func (UnimplementedJobServiceHandler) CancelJob(context.Context, *v1.CancelJobRe
 
 func (UnimplementedJobServiceHandler) RetryJob(context.Context, *v1.RetryJobRequest) (*v1.RetryJobResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.scheduler.v1.JobService.RetryJob is not implemented"))
+}
+
+func (UnimplementedJobServiceHandler) UpdateJob(context.Context, *v1.UpdateJobRequest) (*v1.JobResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.scheduler.v1.JobService.UpdateJob is not implemented"))
 }
 
 func (UnimplementedJobServiceHandler) DescribeJob(context.Context, *v1.DescribeJobRequest) (*v1.DescribeJobResponse, error) {

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/internal/node/scratch"
 )
@@ -24,7 +25,7 @@ import (
 const monitorArg, joinArg = "monitor", "join"
 
 // joinScript comes between them: $1 is the launcher, and the rest are the v1 cgroups to join. A shell has only one thread to move.
-const joinScript = `launcher=$1; shift; for group do echo 0 >"$group" || exit 127; done; exec "$launcher" ` + joinArg
+const joinScript = cgroup.ShellJoin + `launcher=$1; shift; for group do join "$group" || exit 127; done; exec "$launcher" ` + joinArg
 
 // commandFile has a commandState. Like the command's own memory, only the node's root can read it, and it goes with the container.
 const commandFile = privateFolder + "/command"

@@ -36,8 +36,8 @@ import (
 // It stays for as long as any other process does, since that may still have output to write. A notice ends a shell at once, while the program that
 // it started is still saving its work, so after one the exit code comes first. Without `command eval`, a shell exits when a fork fails, as it
 // does while the others have all of the container's PIDs.
-const waiterScript = `launcher=$1 exited=$2 folder=$3; shift 3
-for group do echo 0 2>&4 >"$group" || exit; done
+const waiterScript = cgroup.ShellJoin + `launcher=$1 exited=$2 folder=$3; shift 3
+for group do join "$group" 2>&4 || exit; done
 test ! -p "$folder/` + output.StderrFIFO + `" || exec 7<>"$folder/` + output.StderrFIFO + `"
 (exec "$launcher" ` + LaunchArg + ` 2>&1 3>&- 7>&-)
 code=$?

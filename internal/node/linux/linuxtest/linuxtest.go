@@ -273,6 +273,6 @@ func poll(tb testing.TB, what string, longestNap time.Duration, ok func() bool) 
 
 // commandIn returns a command that joins a group before it runs, with no other confinement.
 func commandIn(g cgroup.Group, argv ...string) *exec.Cmd {
-	const script = `until [ "$1" = -- ]; do echo 0 >"$1" || exit; shift; done; shift; exec "$@"`
+	const script = cgroup.ShellJoin + `until [ "$1" = -- ]; do join "$1" || exit; shift; done; shift; exec "$@"`
 	return exec.Command(proc.Shell, slices.Concat([]string{"-c", script, "sh"}, g.JoinFiles(g), []string{"--"}, argv)...)
 }

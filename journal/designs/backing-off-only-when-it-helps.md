@@ -15,8 +15,8 @@ Each is one run on a kernel, with ushers that move only batch. A node that relie
 | --- | --- | --- |
 | Before | 0.03, 18 | 248 ms, 0.02, 10 |
 | A trial in the planner alone | 0.12, 21 | |
-| **The reading in `headroom`, for each service** | 1.68, 0 | |
-| **The histogram's sum bounds the guess** | | 146 ms, 1.92, 0 |
+| **The reading in `headroom`, for each service** | 1.68, 0 | 248 ms, 1.82, 0 |
+| The histogram's sum bounds the guess (withdrawn) | | 146 ms, 1.92, 0 |
 
 ## What failed
 
@@ -26,10 +26,11 @@ Each is one run on a kernel, with ushers that move only batch. A node that relie
 - **Dropping the planner's caution after a trial** let batch come back whole beside a service at 0.9 of its target, which then missed that for 9 s of a minute. Caution now stands still during a trial.
 - **A summary is as slow after a trial as before it,** since it covers far more than 1.8 s. Batch that slowed a service through a lock was excused, and 38% of the requests missed their target, against 1.2% on 0.5.0.
   A summary or a gauge now excuses nothing, which gave 1.5%. Each is one run on a kernel, with no ushers and a summary of 10 s.
+- **The histogram's sum gave wrong answers.** The bound took the requests in the p99's bucket to have an exponential tail. A few slow requests among many fast ones were then read as 118 ms for 245, so a service over its target might not hold batch back.
+  The only bound that holds for every distribution is Markov's, at about 100 times the mean's distance from the bucket's lower end. That is over a second for the case above, and so of no use. The reading is Prometheus's again, and the trial covers wide buckets too.
 
 ## What it costs
 
 While a service is slow by itself, batch loses about 4 s in 34 to the trials. If a dependency recovers just as batch begins to keep the service exactly as slow, that goes unseen for up to 30 s.
-The histogram's bound takes the requests in the p99's bucket to have an exponential tail. A heavier tail within one bucket is read too low, but never under the bucket's lower end.
 
 A probe that fails quickly is still no reading, and does not count as distress.

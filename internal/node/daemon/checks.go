@@ -126,11 +126,8 @@ type exportedLatency struct {
 	lags      atomic.Bool // It is a summary or a gauge, which may cover any span of time.
 }
 
-// histogram is the sum of a metric's series.
-type histogram struct {
-	counts  map[float64]uint64 // By upper bound.
-	seconds float64
-}
+// histogram holds the counts of all of a metric's series, by upper bound.
+type histogram map[float64]uint64
 
 // read returns the p99 of what a histogram has counted since the last call, a summary's 0.99 quantile, or a gauge.
 // Over several series, a histogram is added up, and the others give their highest.
@@ -168,7 +165,7 @@ func (e *exportedLatency) latency(family *dto.MetricFamily) (seconds float64, fo
 			seconds = value
 		}
 	}
-	h := histogram{counts: map[float64]uint64{}}
+	h := histogram{}
 	for _, m := range family.GetMetric() {
 		for _, q := range m.GetSummary().GetQuantile() {
 			if q.GetQuantile() == 0.99 {
@@ -176,43 +173,36 @@ func (e *exportedLatency) latency(family *dto.MetricFamily) (seconds float64, fo
 			}
 		}
 		for _, b := range m.GetHistogram().GetBucket() {
-			h.counts[b.GetUpperBound()] += b.GetCumulativeCount()
+			h[b.GetUpperBound()] += b.GetCumulativeCount()
 		}
-		h.seconds += m.GetHistogram().GetSampleSum()
 		if m.GetGauge() != nil || m.GetUntyped() != nil {
 			take(m.GetGauge().GetValue() + m.GetUntyped().GetValue())
 		}
 	}
-	if len(h.counts) > 0 {
+	if len(h) > 0 {
 		take(p99Between(e.last, h))
 	}
 	e.last = h
-	e.lags.Store(len(h.counts) == 0)
+	e.lags.Store(len(h) == 0)
 	return seconds, found
 }
 
-// p99Between interpolates within a bucket, as Prometheus does, unless the histogram's sum shows that the requests lie near the
-// bucket's lower end. It returns zero if nothing was counted, or the counts began again.
+// p99Between interpolates within a bucket, as Prometheus does. It returns zero if nothing was counted, or the counts began again.
+// The histogram's sum is no guide: a few slow requests hardly move it, if they share their bucket with many fast ones.
 func p99Between(before, after histogram) float64 {
-	upTo := func(bound float64) float64 { return float64(after.counts[bound]) - float64(before.counts[bound]) }
+	upTo := func(bound float64) float64 { return float64(after[bound]) - float64(before[bound]) }
 	all := upTo(math.Inf(1))
-	if len(before.counts) == 0 || all <= 0 {
+	if len(before) == 0 || all <= 0 {
 		return 0
 	}
-	seconds := after.seconds - before.seconds
-	var lower, below, least float64 // The requests took at least so many seconds, if none took longer than lower.
-	for _, upper := range slices.Sorted(maps.Keys(after.counts)) {
+	var lower, below float64
+	for _, upper := range slices.Sorted(maps.Keys(after)) {
 		count := upTo(upper)
 		if count >= 0.99*all && !math.IsInf(upper, 1) {
-			above := (upper - lower) * (0.99*all - below) / (count - below)
-			if seconds > 0 && seconds >= least { // The p99 of an exponential tail is ln(100) times its mean.
-				above = min(above, math.Log(100)*(seconds-least)/(count-below))
-			}
-			return lower + above
+			return lower + (upper-lower)*(0.99*all-below)/(count-below)
 		} else if count >= 0.99*all {
 			break
 		}
-		least += (all - count) * (upper - lower)
 		lower, below = upper, count
 	}
 	return lower

@@ -5,14 +5,20 @@ package daemon
 import (
 	"bufio"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
+	"sort"
 	"strings"
 	"testing"
 	"time"
+
+	dto "github.com/prometheus/client_model/go"
 
 	"sublet.example/sublet/mono"
 )
@@ -73,7 +79,7 @@ func TestAnExportedLatencyIsRead(t *testing.T) {
 	}{
 		"a histogram's newest counts":     {histogram(1_000_000, 0), histogram(1_000_098, 2), 60 * time.Millisecond},
 		"a sum that shows nothing":        {histogram(0, 0) + "took_sum 0\n", histogram(98, 2) + "took_sum 0.5\n", 60 * time.Millisecond},
-		"a sum near a bucket's lower end": {histogram(5, 0) + "took_sum 0.02\n", histogram(5, 100) + "took_sum 1.22\n", 19 * time.Millisecond},
+		"a sum near a bucket's lower end": {histogram(5, 0) + "took_sum 0.02\n", histogram(5, 100) + "took_sum 1.22\n", 109 * time.Millisecond},
 		"a histogram that is idle":        {histogram(5, 5), histogram(5, 5), 0},
 		"a histogram that restarted":      {histogram(50, 50), histogram(0, 5), 0},
 		"a summary":                       {"took 0", "# TYPE took summary\ntook{quantile=\"0.5\"} 1\ntook{quantile=\"0.99\"} 0.25\n", 250 * time.Millisecond},
@@ -93,6 +99,51 @@ func TestAnExportedLatencyIsRead(t *testing.T) {
 		}
 		server.Close()
 	}
+}
+
+// Interpolation errs by up to a bucket's width. Nothing else may lower the reading, or a service over its target would not hold batch back.
+func TestAHistogramIsNeverReadUnderBothItsTrueAndItsInterpolatedP99(t *testing.T) {
+	bounds := []float64{0, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10, math.Inf(1)}
+	for seed := range uint64(2000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		usual := 0.001 * math.Pow(1000, r.Float64())
+		slow, slowShare := usual*(1+4*r.Float64()), 0.1*r.Float64()
+		took := make([]float64, 100*(1+r.IntN(10)))
+		for i := range took {
+			if took[i] = usual; r.Float64() < slowShare {
+				took[i] = slow
+			}
+			took[i] *= 1 + 0.02*r.Float64()
+		}
+		slices.Sort(took)
+
+		var e exportedLatency
+		e.latency(histogramOf(nil, bounds))
+		got, _ := e.latency(histogramOf(took, bounds))
+
+		rank := len(took) * 99 / 100
+		p99 := took[rank-1]
+		bucket := sort.SearchFloat64s(bounds, p99)
+		lower, upper := bounds[bucket-1], bounds[bucket]
+		below, within := sort.SearchFloat64s(took, lower), sort.SearchFloat64s(took, upper)
+		interpolated := lower + (upper-lower)*float64(rank-below)/float64(within-below)
+		if got < min(p99, interpolated)-1e-9 || got > upper+1e-9 {
+			t.Fatalf("seed %d: a p99 of %.4f s, which interpolates to %.4f, was read as %.4f", seed, p99, interpolated, got)
+		}
+	}
+}
+
+// histogramOf counts sorted times.
+func histogramOf(took, bounds []float64) *dto.MetricFamily {
+	var sum float64
+	for _, seconds := range took {
+		sum += seconds
+	}
+	h := &dto.Histogram{SampleSum: &sum}
+	for _, bound := range bounds {
+		h.Bucket = append(h.Bucket, &dto.Bucket{UpperBound: &bound, CumulativeCount: new(uint64(sort.SearchFloat64s(took, bound)))})
+	}
+	return &dto.MetricFamily{Metric: []*dto.Metric{{Histogram: h}}}
 }
 
 func TestASeriesWithTooManyLabelsIsNotParsed(t *testing.T) {

@@ -67,6 +67,35 @@ faults:
 	}
 }
 
+// The keeper's last batch leaves a backlog, 14 s after the agent froze. The new service would take the cores that work it off.
+func TestANewServiceWaitsForTheBacklogOfKillsThatWereNotForIt(t *testing.T) {
+	for from := 43_900; from <= 44_400; from += 100 {
+		_, err := Trial{MayStandEmpty: true, Scenario: fmt.Sprintf(`name: backlog
+seed: 1
+duration: 50s
+warmup: 10s
+fleet:
+  - name: web
+    nodes: 4
+    cpu: 8
+    memory: 32Gi
+    services:
+      - {name: old, cpu_request: 5.6, memory_request: 16000Mi, %[1]s}
+      - {name: new, cpu_request: 2.398, memory_request: 16000Mi, %[1]s, from: %[2]dms}
+batch:
+  born_huge: false
+  per_hour: backlog
+  tasks:
+    - {share: 1, cpu: 0.125, memory: 256Mi, median: 80s, sigma: 0.5, max: 4m, huge: 0}
+faults:
+  - {at: 30s, do: pause, target: agents, share: 1, for: 20s}
+`, "work: 2ms, p99_target: 40ms, cpu: {points: [[0s, 0.93]]}, memory: {points: [[0s, 0.5]]}", from)}.Run(t.Context(), Options{})
+		if err != nil {
+			t.Errorf("with a start at %d ms: %v", from, err)
+		}
+	}
+}
+
 func TestTheKeepersKillsBetweenTheStepsOfAStutteringAgentDoNotJoinItsHold(t *testing.T) {
 	for _, luck := range []uint64{39, 123, 182} {
 		trial := DrawSurge(50000187).Hostile()

@@ -9,10 +9,10 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// blocked is what the keeper knows of its own kills for services whose starts were blocked. The heartbeat tells of the agent's.
+// blocked is what the keeper knows of the kills that a service's blocked start waits for.
 type blocked struct {
-	waitedAt   mono.Time // A service last waited for such kills then.
-	caughtUpAt mono.Time // The running services will have worked off their backlog by then.
+	waitedAt   mono.Time // A service last waited for the keeper's kills then. The heartbeat tells of the agent's.
+	caughtUpAt mono.Time // The running services will have worked off the backlog of all victims by then.
 }
 
 // forBlockedStart returns the victims that a new service is to wait for, given those that it needs.
@@ -20,9 +20,6 @@ func (c *Core) forBlockedStart(victims []reclaim.Victim, containers []host.Conta
 	n, now, b := &c.node, c.sample.At, &c.blocked
 	if n.MayEmptyWhileBlocked() && c.mustEmpty(victims, containers, w, silent) {
 		victims = reclaim.Choose(victims, containers, []reclaim.Demand{n.ForBlockedStart()})
-	}
-	if len(victims) > 0 {
-		b.caughtUpAt = max(b.caughtUpAt, now.Add(n.CatchUpWhileBlocked(dyingWith(victims, containers))))
 	}
 	if len(victims) > 0 || b.waitedAt >= n.Memory.BlockedAt {
 		b.waitedAt = now

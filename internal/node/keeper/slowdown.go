@@ -43,7 +43,8 @@ func (c *Core) slowdownWith(victims reclaim.Batch, w *host.Watch) slowdown {
 	return s
 }
 
-// noteDeaths adds to the slowdown the containers that have begun to die since the last look.
+// noteDeaths adds to the slowdown the containers that have begun to die since the last look. Whatever they die for, a new service
+// must wait for their backlog, since it would take the cores that work that off.
 func (c *Core) noteDeaths(containers []host.Container, w *host.Watch) {
 	var fresh reclaim.Batch
 	seen := c.killedAt
@@ -55,6 +56,10 @@ func (c *Core) noteDeaths(containers []host.Container, w *host.Watch) {
 		}
 	}
 	c.slowdown = c.slowdownWith(fresh, w)
+	if fresh.Count > 0 {
+		catchUp := c.node.CatchUpWhileBlocked(dyingWith(nil, containers))
+		c.blocked.caughtUpAt = max(c.blocked.caughtUpAt, c.sample.At.Add(catchUp))
+	}
 }
 
 // living sums up the containers that could yet be killed.

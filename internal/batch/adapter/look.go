@@ -4,8 +4,10 @@ import (
 	"context"
 	"time"
 
+	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
+	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/mono"
 )
 
@@ -38,4 +40,23 @@ func (n *virtualNode) look(ctx context.Context) error {
 	n.lookedAt = began
 	n.locked(func(mono.Time) { n.core.paused = cordoned })
 	return nil
+}
+
+// checkedLists passes a list of pods on only after a look. One from a restored etcd has pods that have since run, and a term that
+// admitted one again would leave its successor to bind it.
+type checkedLists struct {
+	kubeapi.PodSink
+	node *virtualNode
+}
+
+func (c checkedLists) Listed(pods []*corev1.Pod) {
+	for pause := time.Duration(0); mono.Sleep(c.node.ctx, pause) == nil; pause = tendEvery {
+		ctx, cancel := context.WithTimeout(c.node.ctx, kubeapi.CallTimeout)
+		err := c.node.look(ctx)
+		if cancel(); err == nil {
+			c.PodSink.Listed(pods)
+			return
+		}
+		c.node.complain("check the Lease after a list of pods", err)
+	}
 }

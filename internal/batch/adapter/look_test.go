@@ -10,6 +10,8 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	"sigs.k8s.io/yaml"
+
+	"sublet.example/sublet/internal/kube/lentpod"
 )
 
 // kubernetes is an API server with a Node and its Lease. It counts writes to the Lease.
@@ -96,6 +98,35 @@ func TestATermWhoseLeaseGoesBackStartsNothingAndLeavesTheCursor(t *testing.T) {
 				t.Errorf("after %s and %s (%v), the term's end is %v, the pod's stage %d, and the Lease was written %d times",
 					what, first, err, term.ctx.Err(), term.core.pods["a"].stage, k.writes.Load())
 			}
+		}
+	}
+}
+
+// A pod that has run since the snapshot is back with its gate, and nothing but the Lease says so.
+func TestATermTakesNoListOfPodsFromARestoredEtcd(t *testing.T) {
+	for restored, want := range map[bool]int{false: 1, true: 0} {
+		var term *term
+		k := new(kubernetes)
+		k.second.Store(30)
+		term = termAt(t, httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case !strings.HasSuffix(r.URL.Path, "/pods"):
+				k.ServeHTTP(w, r)
+			case r.URL.Query().Has("watch"):
+				term.end()
+			default:
+				if restored {
+					k.second.Store(28)
+				}
+				w.Header().Set("Content-Type", "application/json")
+				_, _ = fmt.Fprintf(w, `{"apiVersion": "v1", "kind": "PodList", "items": [{"metadata": {"uid": "a"}, "spec": {"schedulerName": %q}}]}`, lentpod.SchedulerName)
+			}
+		})))
+		if _, err := term.node.tend(); err != nil {
+			t.Fatal(err)
+		}
+		if term.follow(LentPods, lentPods{term}); len(term.core.pods) != want || (term.resigned != "") != restored {
+			t.Errorf("with restored=%t, the term knows %d pods, and its reason to resign is %q", restored, len(term.core.pods), term.resigned)
 		}
 	}
 }

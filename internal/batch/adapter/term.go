@@ -132,7 +132,7 @@ func (t *term) run() {
 var LentPods = kubeapi.Selector{Fields: "spec.schedulerName=" + lentpod.SchedulerName, Labels: lentpod.Label + "=true"}
 
 func (t *term) follow(which kubeapi.Selector, sink kubeapi.PodSink) {
-	t.api.FollowPods(t.ctx, which, kubeapi.Fresh, watchPatience, sink)
+	t.api.FollowPods(t.ctx, which, kubeapi.Fresh, watchPatience, checkedLists{sink, t.node})
 }
 
 // locked runs f under the client's lock.

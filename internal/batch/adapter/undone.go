@@ -14,6 +14,8 @@ const askedWithin = time.Minute
 // undone is the lent pods that an earlier session had admitted, and whose bindings a restore of etcd may have undone.
 // Each must pass the scheduler's filters once more. But a scheduler that has run through the restore takes it for bound, and never asks.
 // So its admission is stopped in the end, and it is deleted like any pod that may have run.
+//
+// Every session does this, since a restore need not leave a sign: the snapshot may lack no end, and an earlier session may have lifted the gate.
 type undone struct {
 	pods []*pod
 	by   mono.Time
@@ -21,10 +23,10 @@ type undone struct {
 
 func (c *core) tendUndone(now mono.Time) {
 	u := &c.undone
-	if u.by == 0 { // The session has just settled, and has yet to lift a gate.
+	if u.by == 0 { // The session has just settled.
 		u.by = now.Add(askedWithin)
 		for _, id := range slices.Sorted(maps.Keys(c.pods)) {
-			if p := c.pods[id]; p.lent != nil && (c.gap || p.lent.gated) {
+			if p := c.pods[id]; p.lent != nil {
 				u.pods = append(u.pods, p)
 			}
 		}

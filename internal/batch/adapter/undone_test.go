@@ -1,17 +1,15 @@
 package adapter
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 )
 
 func TestAPodWhoseBindingWasUndoneDoesNotWaitForEverForAStaleScheduler(t *testing.T) {
-	overlook(t, 0, "overlooked") // Nothing shows a restore to the other, so its scheduler may only be down.
+	overlook(t, 0, "overlooked", "ungated")
 	overlook(t, 1, "overlooked", "ungated")
 }
 
@@ -19,11 +17,32 @@ func TestAPodWhoseBindingWasUndoneDoesNotWaitForEverForAStaleScheduler(t *testin
 func TestAnUngatedPodDoesNotWaitForEverAfterARestoreThatLacksNoEnd(t *testing.T) {
 	w := afterARestore(t, 0, "ungated")
 	w.pass(10 * askedWithin)
-	var broken error
 	if p := w.core.pods["ungated"]; !w.records[p.container].Stopping && !w.planOf("ungated").bind {
-		broken = errors.New("it is not bound, and keeps its admission")
+		t.Error("it is not bound, and keeps its admission")
 	}
-	knownbug.Shows(t, "restore-leaves-a-pod-pending", "keeps its admission", broken)
+}
+
+// A session that has yet to notice the restore lifts the gate too, and leaves the next one no sign.
+func TestAPodDoesNotWaitForEverIfAnEarlierSessionLiftedItsRestoredGate(t *testing.T) {
+	w := newLentPool(t, 1)
+	w.submit("a")
+	w.schedule("a")
+	w.answerFor("a", 0)
+	p := w.core.pods["a"]
+	admission := &container.Record{ID: p.container, Node: p.node, State: container.Running, Request: testSpec.Request}
+	w.records[p.container] = admission
+	w.update("a", func(f *lentFacts) { f.boundTo = "0" })
+
+	news := waitingIn("team", "", 0)
+	w.core.seenLent(w.now, "a", facts{}, news)
+	news.gated = !w.planOf("a").ungate
+	w.restart()
+	w.introduce()
+	w.core.seenLent(w.now, "a", facts{}, news)
+	w.core.allSeen(w.cursor(0))
+	if w.pass(askedWithin + time.Second); !admission.Stopping {
+		t.Error("it is not bound, and keeps its admission")
+	}
 }
 
 // afterARestore admits pods, and restores an etcd that lacks some ends. Each pod's name says how it is there.

@@ -357,7 +357,7 @@ func (c *core) ended(now mono.Time, r *container.Record) {
 		c.lines.ended(now, p, now.Sub(p.startedAt), r.End.Reason)
 	}
 	c.needs.learn(now, p, &r.End)
-	c.lines.programs.learn(now, p, r)
+	c.lines.programs.learn(now, p, r, c.lines.nodeOf(p))
 	if c.counts.ended++; r.End.Reason.Disrupted() {
 		c.counts.disrupted++
 	}

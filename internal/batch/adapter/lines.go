@@ -91,6 +91,14 @@ func (l *lines) next(now mono.Time) (p *pod, node int, ok bool) {
 	}
 }
 
+// nodeOf returns the node that this session last sent a pod to, or nil.
+func (l *lines) nodeOf(p *pod) *session.Node {
+	if p.attempts == 0 {
+		return nil
+	}
+	return l.nodes[p.nodeIndex]
+}
+
 func (l *lines) ended(now mono.Time, p *pod, ran time.Duration, why container.Reason) {
 	l.Ended(now, p.nodeIndex, p.shape(), ran, why)
 }

@@ -18,6 +18,8 @@ type Constraint struct {
 	Filter   *Filter   // Optional.
 	// Pages is the small pages that the task is expected to hold, if that is known. It waits for a node with room for them.
 	Pages grant.Bytes
+	// Peak is the most memory that it is then expected to use. Zero stands for its whole request.
+	Peak  grant.Bytes
 	Doubt Doubt // With any, a node that would otherwise stay empty may try the task now and then.
 }
 

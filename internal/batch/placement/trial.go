@@ -34,10 +34,10 @@ func (n *node) empty() bool {
 // found too high, and nothing else would show that while they wait.
 func (p *Placer[T]) reconsider(l *lane) {
 	pages := l.Pages
-	if l.stalled++; l.Doubt == Lookalikes {
+	if l.stalled++; pages > 0 {
 		pages = min(pages, p.ConstraintOf(l.head.task.(T)).Pages)
 	}
-	l.pages = p.heeded(l.Request.Memory, pages)
+	l.need = p.heeded(l.Request.Memory, pages, l.Peak)
 	l.barred = p.barred(l)
 }
 

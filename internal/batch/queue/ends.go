@@ -79,7 +79,7 @@ func (c *Core) countEnd(now mono.Time, t *task, e ending) {
 	if present {
 		c.noteVacated(now, t)
 	}
-	c.learnPages(now, t, &r.End)
+	c.learnPages(now, t, r)
 	givenUp := isOwnStop(r) && t.job.group == nil && !t.cancelling
 	if givenUp || c.endedByGroup(now, t, r) || r.End.Reason.Disrupted() || t.learnOutgrowth(r.End) || e.early {
 		c.countKill(now, t, present)

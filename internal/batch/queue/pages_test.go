@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -156,4 +157,73 @@ func TestAnEmptyNodeTriesATaskOnceMoreUnlessItsKillBlamedItsProgram(t *testing.T
 			t.Errorf("after a kill as %v it is %v", cause, w.task(id).State)
 		}
 	}
+}
+
+func TestAJobIsNotBarredFromANodeForMemoryThatItDoesNotUse(t *testing.T) {
+	roomy, packed := grant.PageRoom{Small: 2 * grant.GiB, Swept: 4 * grant.GiB, Huge: 8 * grant.GiB}, grant.PageRoom{Small: 320 * grant.MiB, Swept: 512 * grant.MiB, Huge: 768 * grant.MiB}
+	for name, c := range map[string]struct {
+		first       string // The node that runs the job's first task.
+		small, peak grant.Bytes
+		want        int
+	}{
+		"it ran there":                    {"packed", 256 * grant.MiB, 260 * grant.MiB, 20},
+		"it ran there, in huge pages":     {"packed", 0, 260 * grant.MiB, 20},
+		"it ran there, beyond that room":  {"packed", 400 * grant.MiB, 900 * grant.MiB, 20},
+		"it ran there, with no peak told": {"packed", 256 * grant.MiB, 0, 20},
+		"its peak would fit there":        {"roomy", 256 * grant.MiB, 260 * grant.MiB, 20},
+		"it fills its request":            {"roomy", 256 * grant.MiB, grant.GiB, 1},
+	} {
+		w := newWorld(t, 0)
+		w.settle()
+		little := grant.Resources{CPU: grant.Core, Memory: grant.MiB}
+		w.lendRoom("roomy", 1, little, roomy)
+		w.lendRoom(c.first, 2, queuetest.Cores(1), map[string]grant.PageRoom{"roomy": roomy, "packed": packed}[c.first])
+		w.submitJob(&pb.Job{Tasks: 20})
+		w.settleFor(time.Second)
+		w.lendRoom("roomy", 3, little, roomy)
+		finished := 0
+		for ; len(w.running()) > 0; finished++ {
+			w.end(w.running()[0], container.Exited, 0)
+			end := &w.ends[len(w.ends)-1].End
+			end.SmallPages, end.Usage.PeakMemory = c.small, c.peak
+			w.settleFor(time.Second)
+			w.lendRoom("packed", 4, queuetest.Cores(1), packed)
+			w.settleFor(2 * time.Second)
+		}
+		if finished != c.want {
+			t.Errorf("%s: %d tasks of 20 finished, want %d", name, finished, c.want)
+		}
+	}
+}
+
+func TestAJobsWaitingTasksGoToANodeThatHasJustHeldOneOfThem(t *testing.T) {
+	w := newWorld(t, 0)
+	w.settle()
+	w.lendRoom("roomy", 1, queuetest.Cores(1), grant.PageRoom{Small: 2 * grant.GiB, Swept: 4 * grant.GiB, Huge: 8 * grant.GiB})
+	w.lendRoom("packed", 1, queuetest.Cores(2), grant.PageRoom{Small: 320 * grant.MiB, Swept: 2 * grant.GiB, Huge: 4 * grant.GiB})
+	w.submitJob(&pb.Job{Tasks: 20})
+	exitOn := func(node string) (running int) {
+		w.settleFor(2 * time.Second)
+		at := slices.IndexFunc(w.running(), func(id container.ID) bool { return w.records[id].Node == node })
+		w.end(w.running()[at], container.Exited, 0)
+		w.ends[len(w.ends)-1].End.SmallPages = 400 * grant.MiB
+		w.settleFor(2 * time.Second)
+		return len(w.running())
+	}
+	exitOn("roomy")
+	w.lendRoom("other", 1, queuetest.Cores(1), grant.PageRoom{Small: 320 * grant.MiB, Swept: 2 * grant.GiB, Huge: 4 * grant.GiB})
+	if w.settleFor(2 * time.Second); len(w.running()) != 3 {
+		t.Fatalf("%d run, so one went where its pages were known not to fit", len(w.running()))
+	}
+	if running := exitOn("packed"); running != 4 {
+		t.Errorf("%d run, where there is room for 4", running)
+	}
+}
+
+// lendRoom gives the world a node that shows so much room for pages, as if it were empty.
+func (w *world) lendRoom(node string, counter uint64, target grant.Resources, room grant.PageRoom) {
+	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Total: w.total, Grants: []grant.Grant{{
+		Node: node, Version: grant.Version{Cluster: w.cluster, Epoch: 2, Counter: counter}, Target: target, Amount: target,
+		Outlook: grant.Outlook{SmallPages: room.Small, SweptPages: room.Swept, HugePages: room.Huge, Room: room},
+	}}})
 }

@@ -9,6 +9,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/service"
@@ -45,6 +46,24 @@ func TestAPauseClosesTheNodeAtOnceAndEmptiesItInTimeWithNoBroker(t *testing.T) {
 	s.order(link.Order{Briefed: true})
 	s.run(2 * time.Second)
 	s.fill(1, spec)
+}
+
+func TestAPauseEmptiesTheNodeInTimeThroughARestartOfTheAgent(t *testing.T) {
+	s := newStory(t, size(32, 128), size(8, 32))
+	s.fill(2, container.Spec{Request: size(1, 2)})
+	s.order(briefing(service.Terms{PausedUntil: 1}))
+	s.run(leaveWithin - 3*time.Second)
+	s.restart()
+	s.relink()
+	s.order(briefing(service.Terms{PausedUntil: 1}))
+	var broken error
+	if s.run(3 * time.Second); !s.core.allocated.IsZero() {
+		broken = fmt.Errorf("%v is left at the deadline", s.core.allocated)
+	}
+	if s.run(leaveWithin - 3*time.Second); !s.core.allocated.IsZero() {
+		t.Errorf("%v is left %v after the restart", s.core.allocated, leaveWithin)
+	}
+	knownbug.Shows(t, "restart-lengthens-a-pause", "is left at the deadline", broken)
 }
 
 func TestAnAnnotationClosesTheNodeUnlessThePolicyOverrulesIt(t *testing.T) {

@@ -39,7 +39,7 @@ func (m *Meter) readAlone(s *host.Sample, l *Load, known bool) {
 	}
 	weight := min(1, l.Span.Seconds())
 	for i := range s.Services {
-		a, strain := &m.services[i].alone, strainOf(&s.Services[i])
+		a, strain := &m.services[i].alone, s.Services[i].Strain()
 		if m.stopped >= AloneAfter {
 			*a = alone{strain: strain, at: s.At, lately: strain}
 		}
@@ -51,12 +51,4 @@ func (m *Meter) readAlone(s *host.Sample, l *Load, known bool) {
 		}
 		a.excused = noWorse && !busy && !s.Services[i].P99Lags && a.strain > AlarmStrain && s.At.Sub(a.at) < aloneFor
 	}
-}
-
-// strainOf returns a service's latency as a share of its target, or zero if either is unknown.
-func strainOf(v *host.Service) float64 {
-	if v.P99Target <= 0 {
-		return 0
-	}
-	return v.P99.Seconds() / v.P99Target.Seconds()
 }

@@ -99,8 +99,7 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 			r.unproven.cpu += max(0, k.expected.cpu-k.rate)
 			r.unproven.memory += max(0, k.expected.memory-v.Memory.GiB())
 		}
-		if v.P99 > 0 && v.P99Target > 0 {
-			strain := float64(v.P99) / float64(v.P99Target)
+		if strain := v.Strain(); strain > 0 {
 			work := strain / max(1, m.queueing.factor)
 			if k.floor *= 1 + span/600; k.floor == 0 || work < k.floor {
 				k.floor = work

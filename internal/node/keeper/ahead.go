@@ -67,9 +67,13 @@ func (c *Core) withEmptying(victims []reclaim.Victim, containers []host.Containe
 	later = max(1, min(later, batchesIn(last.Sub(now)+2*host.Step))) // So many can follow if it does take more.
 	evenShare := n.Cost.Times(float64(later)) / unit.CoreSeconds(later+1)
 	victims = reclaim.Choose(victims, containers, []reclaim.Demand{n.ForEmptying(max(costOf(later), evenShare))})
-	for ; len(victims) > forced; victims = victims[:len(victims)-1] { // The services must be able to rest before the last batch.
+	for ; len(victims) > forced; victims = victims[:len(victims)-1] {
+		// Fewer victims also contend less, so what is left may cost far less than its share of the whole.
+		if left := livingBut(victims[:len(victims)-1], containers); n.Tolerance.CostOf(left) <= costOf(later) {
+			continue
+		}
 		slow = c.slowdownWith(reclaim.BatchOf(victims), w)
-		if !slow.joins(last) && (forced == 0 || slow.spare() > -host.Step) {
+		if !slow.joins(last) && (forced == 0 || slow.spare() > -host.Step) { // The services can rest before the last batch.
 			break
 		}
 	}

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"slices"
 	"time"
 
 	"sublet.example/sublet/internal/node/host"
@@ -63,9 +64,13 @@ func (c *Core) noteDeaths(containers []host.Container, w *host.Watch) {
 }
 
 // living sums up the containers that could yet be killed.
-func living(containers []host.Container) (all reclaim.Batch) {
+func living(containers []host.Container) reclaim.Batch { return livingBut(nil, containers) }
+
+// livingBut leaves some victims out of that sum.
+func livingBut(victims []reclaim.Victim, containers []host.Container) (all reclaim.Batch) {
 	for i := range containers {
-		if k := &containers[i]; k.Phase < host.Dying {
+		k := &containers[i]
+		if k.Phase < host.Dying && !slices.ContainsFunc(victims, func(v reclaim.Victim) bool { return v.ID == k.ID }) {
 			all = all.With(reclaim.PagesOf(k))
 		}
 	}

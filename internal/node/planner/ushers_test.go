@@ -59,6 +59,33 @@ func TestWithUshersTheOfferStaysOpenInASurgeUntilAContainerHasWaitedAMinute(t *t
 	n.wantOffer(t, "after a minute of that", 0, 0)
 }
 
+func TestWithUshersTheOfferClosesInASurgeWhileBatchIsStopped(t *testing.T) {
+	n := usheredNode(host.MovesAll)
+	n.Use.CPU = 26 * grant.Core
+	n.fill(5)
+	n.run(5 * time.Second)
+	n.spike(31.6, 2*time.Second)
+	n.wantOffer(t, "after 2 s in which batch was stopped", 0, 0)
+	n.run(2 * time.Second)
+	n.wantOffer(t, "once batch has had the idle cores for 2 s", 12, 15)
+}
+
+func TestWithUshersTheOfferClosesInASurgeWhileSlowThreadsLeaveMostOfTheIdleCores(t *testing.T) {
+	for got, want := range map[float64]bool{1.4: true, 3.5: false} { // Of 7 idle cores, for containers that request 12.
+		c := cpuState{estimate: new(estimate), deep: true}
+		c.estimate.capacity, c.estimate.demand, c.held.cpu = 64, 57, 12
+		var p overcommit
+		for range 30 {
+			c.now = c.now.Add(host.Step)
+			p.busyAt = c.now
+			p.countSpeed(&c, &reading{capacity: 64, batch: got}, got/12, 7)
+		}
+		if closed := p.underMinShare(&c); closed != want {
+			t.Errorf("when batch gets %v cores, closed is %v", got, closed)
+		}
+	}
+}
+
 func TestUshersThatMoveOnlyBatchDoNotKeepTheOfferOpen(t *testing.T) {
 	n := usheredNode(host.MovesBatch)
 	n.fill(23)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/base/knownbug"
+	"sublet.example/sublet/internal/lab/scenario"
 )
 
 // crowdedIn is a node whose agent freezes. Its service takes nearly all of its memory, and a new one requests the rest of its CPU.
@@ -55,4 +56,10 @@ func TestTheKeepersKillsForANewServiceDoNotJoinThoseForASurge(t *testing.T) {
 	c := crowdedIn{seed: 1223, cores: 8, oldCPU: 6.8, newMiB: 3200, frozenAt: 19_000 * ms, growsAt: 24_428 * ms, grownAt: 24_429 * ms, at: 26_003 * ms}
 	_, err := c.trial().Hostile().Run(t.Context(), Options{})
 	knownbug.Shows(t, "keeper-misjudges-a-start", `^restore on web-\d at 24\.`, err)
+}
+
+// Each agent dies after its first step, and the next begins before the keeper would take over.
+func TestAnAgentThatKeepsRestartingLetsANewServiceGo(t *testing.T) {
+	_, err := DrawSurge(95003625).WithUshers(scenario.UshersAll).Run(t.Context(), Options{})
+	knownbug.Shows(t, "crash-loop-blocks-a-start", `^restore on rollout-1 at 89\.`, err)
 }

@@ -63,3 +63,9 @@ func TestAnAgentThatKeepsRestartingLetsANewServiceGo(t *testing.T) {
 	_, err := DrawSurge(95003625).WithUshers(scenario.UshersAll).Run(t.Context(), Options{})
 	knownbug.Shows(t, "crash-loop-blocks-a-start", `^restore on rollout-1 at 89\.`, err)
 }
+
+// The agent would have killed at the jump of the load, since a surge of memory a second later could not be borne.
+func TestTheKeeperKillsAheadOfASurgeThatFollowsAJumpOfTheLoad(t *testing.T) {
+	_, err := DrawSurge(95004408).WithUshers(scenario.UshersAll).Run(t.Context(), Options{})
+	knownbug.Shows(t, "keeper-sees-no-jump", `^restore on jump-\d at 104\.`, err)
+}

@@ -65,3 +65,5 @@ whose floor of two takes CPU that the services need (`rush`, 200 nodes: 0.180, b
 
 `koordinator-tuned` kept every service's p99 and `slo_miss`, but was over in the worst minute on the three small fleets. `katalyst`
 never gives up its last four cores, and broke a service's p99 in all four. `static` has half a core to lend, and no task is that small.
+
+Just before ushers, `sublet compare scenarios/rush.yaml --scale 0.003 --seed 8123` gave Sublet 0.63, plain `cpu.idle` 0.70, `koordinator` 0.10, `koordinator-tuned` 0.11 and `katalyst` 0.28. Only Sublet broke no promise.

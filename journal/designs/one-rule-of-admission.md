@@ -142,6 +142,46 @@ It is one run each, before the last change to the strides. No benchmark of place
 | The new rule, with that deadlock | 70 s | 9 | 3 |
 | The new rule | 46 s | 4 | 2 |
 
+## A job that uses less than it requests
+
+The rule took a task to fill its request. So once its pages were known, a job went only to nodes that could hold its whole request in them, and could wait for good beside the node that had run its first tasks. 0.5.0 had no such fault.
+Three exceptions already patched that guess: `modest`, `fewPages`, and the test for `BornHuge` in `holdsBack`. The first and the last asked whether *any* node could hold the job, so one roomy node that the job could not use defeated them.
+
+A job now learns its highest peak with its pages, and may go to a node that could hold only that. An exit that its own node's room contradicts wipes what was learned, and every lane follows what is now expected of its first task.
+Nothing of this is stored, so no format changed.
+
+Two real nodes of 2 cores ran a job of 12 tasks in small pages, which selected the node whose services had requested everything. Each cell is one run, with a limit of 70 s.
+
+| Each task | Before | After | What held it |
+| --- | --- | --- | --- |
+| Uses 1.9 GiB of 10 | 1 finished | All, in 57 s, with no kill | The guess |
+| Uses 0.55 GiB of 2.5 | 3 finished, with 2 kills | All, in 40 s, with 3 kills at birth | The first kill had put the rest in a lane for 2.5 GiB of small pages. Later exits ended that belief, but only lanes in doubt were looked at again |
+
+I had expected the guess in both, and the second was found by a badly sized first try. No simulated scenario has tasks that use less than they request, so replays show only that nothing else moved.
+On seed 9460, eight files stayed within 0.012 of the ceiling and 0.4 points of kills. On seed 9710, `rush` went from 0.857/11.0 to 0.854/11.8.
+
+| Option | Verdict |
+| --- | --- |
+| Size a task by its peak on every node | Not built. A node keeps room for a paused newcomer's whole request, and reports no small pages under a sixth of that. So this would send tasks to rooms that kill them |
+| Only forget what a node contradicts | It leaves out a job whose first tasks ran on the roomy node |
+| Go by the last peak, and not the highest | Not built. Each success elsewhere would reopen a node that had just killed a task |
+| Drop the test for `BornHuge` too | It stays. A node's stated room rises only by two steps, so a job that just fitted could wait 6 hours for one step. `modest` and `fewPages` are gone |
+
+## The table of seed 9460
+
+The manual had these until the two changes above and in [the CPU rule](the-cpu-rule-with-ushers.md#staying-open-only-while-batch-gets-the-idle-cores). They are in jobs, with ushers that are fitted to a machine with dear interrupts.
+
+| Scenario | Nodes | Of the ceiling | Goal | Starts killed | Goal | Rework | Broken guards |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `rush` | 100 | **0.86** | 0.88 | **10%** | 7% | 0.06 | `held_unearned_s`, `starts_when_squeezed` |
+| `hover` | 24 | 0.74 | 0.65 | **2.7%** | 1% | 0.01 | `held_unearned_s` |
+| `large-tasks` | 4 | **0.60** | 0.62 | 0.6% | 1.5% | 0.00 | `job_finish_ratio` |
+| `rollout` | 9 | 0.81 | 0.80 | 3.4% | 4% | 0.04 | `job_finish_ratio`, `starts_when_squeezed` |
+| `memory-bound` | 15 | 0.76 | 0.62 | **5.2%** | 5% | 0.03 | `job_finish_ratio` |
+| `large-nodes` | 8 | 0.32 | 0.22 | **33%** | 12% | 0.27 | `starts_when_squeezed` |
+| `big-heaps` | 8 | 0.67 | 0.63 | 0.5% | 2% | 0.00 | `job_finish_ratio` |
+| `all-requested` | 16 | **0.55** | 0.58 | **1.1%** | 1% | 0.00 | `job_finish_ratio` |
+
 ## What is left
 
 - **A real program takes longer than 0.4 s to show in the room**, since it is not paused until it has touched its memory. So a job's first tasks are sent together, and some are killed. The simulator does not show that.

@@ -52,6 +52,8 @@ The task of a real run asks for the same share when it finds the node's variable
 
 With the rebuilt memory rule, `real-node` cut to one node of 7 cores harvested 0.155 with a rework of 0.62 on a kernel, and 0.163 with 0.62 simulated, for the same seed. Nothing was fitted again for that.
 
+A later check, on one node of 7 cores and another seed, gave 0.125 simulated and 0.116 on a kernel. With three nodes a kernel gave 0.39, where the goal is 0.60. Each is one run.
+
 ## The rule of 0.3.0 on each machine
 
 `sublet replay`, seed 1, on 200 nodes for `rush`, 6 for `day`, and about 20 for the others. Each cell is the share of the ceiling, rework, and the share of starts that were killed. No promise broke.

@@ -68,6 +68,30 @@ The 0.55 that followed was a judgement, which [a kernel has since refuted](are-t
 
 **The old feedback on the offer's depth** assumes that each thread adds as much as the last. With ushers it does not, and the loop lowered the offer while cores stood idle.
 
+## Staying open only while batch gets the idle cores
+
+A node with ushers stayed open through any surge. That broke `starts_when_squeezed` in 40 of 71 seeds of `large-nodes`, and in most runs of `rush` and `hover`. The steps before each such start showed two causes.
+The node had just stopped batch for about 2 s, as after kills for memory, and admitted in the next second. Or no limit was in force, but a few threads filled under half of the idle cores: 1.5 of 7, on 64 cores.
+
+It now stays open only while, over 2 s, batch has got 0.65 of the idle cores beyond 1.75, and a tenth of them all. Each cell is simulated, and is the mean share of the ceiling, the percentage of starts killed, and the runs that broke that guard.
+
+| | `large-nodes`, 6 seeds | `rush` on 30 nodes, 2 seeds | `hover` on 8 nodes, 2 seeds |
+| --- | --- | --- | --- |
+| Always open | 0.286, 35, 4 | 0.867, 9.6, 2 | 0.708, 2.8, 1 |
+| Open while batch gets 0.55 | 0.277, 35, 1 | 0.866, 9.8, 0 | 0.717, 2.4, 0 |
+| **Open while it gets 0.65** | 0.273, 35, 0 | 0.865, 9.9, 0 | 0.721, 2.5, 0 |
+| Never open beside slow containers | 0.276, 34, 0 | 0.865, 9.7, 0 | 0.707, 2.9, 0 |
+
+Over 71 seeds of `large-nodes` the rule has 0.276 for 0.281, kills 32% for 33%, and never breaks that guard. `calm_slowdown` broke in 2 of them, and in 1 before.
+In 300 surges from `sublet search --surges --ushers all --seed 97100000`, no promise broke either way, and the harvest was 0.382 for 0.383. That guard broke in 13 for 78, and `held_unearned_s` in **40 for 33**. The 13 were not traced.
+
+The guard asks for a half, but 0.55 was not enough. A node underrates batch's interference, so it sees fewer idle cores than there are.
+Never staying open would delete code, and costs no more here. It was not chosen because a kernel's batch fills most of the idle cores in a rush, so only that option would change what was measured there. None of the options was run on a kernel.
+
+**`held_unearned_s` was not mended.** The guess had been that the node withholds CPU. In the eleven cases that were read, the load was 89 to 93%, and most had one or two threads left, each with 0.16 to 0.27 of a core.
+At the same load seven containers got 0.86 core, where one got 0.16, so the threads are slow by themselves. The judge counts that as withheld, and gives such work no patience, while the node does.
+The node may admit no more beside them, so it could keep the guard only by killing tasks that run as fast as the machine lets them. [Patience that grows](patience-that-grows.md) exists to spare those. That was not tried, and the judge was not changed.
+
 ## The keeper
 
 The agent's timeout, one step of the keeper's and the age of a reading add up to 410 ms. The ushers die with their agent, so that is the usual case.

@@ -28,6 +28,8 @@ Each is one run on a kernel, with ushers that move only batch. A node that relie
   A summary or a gauge now excuses nothing, which gave 1.5%. Each is one run on a kernel, with no ushers and a summary of 10 s.
 - **The histogram's sum gave wrong answers.** The bound took the requests in the p99's bucket to have an exponential tail. A few slow requests among many fast ones were then read as 118 ms for 245, so a service over its target might not hold batch back.
   The only bound that holds for every distribution is Markov's, at about 100 times the mean's distance from the bucket's lower end. That is over a second for the case above, and so of no use. The reading is Prometheus's again, and the trial covers wide buckets too.
+- **The trial then excused batch for what a wide bucket hid.** Requests took 105 ms alone, and one in 20 took 240 ms beside batch, against a target of 200. Both were read as 248 ms, so batch went on, and the service missed its target for 24 s in a row.
+  A bucket that has the target inside it now excuses nothing. A bucket that ends at the target still does, since all of it meets the target. Each case was run twice on a kernel, with no ushers.
 
 ## What it costs
 

@@ -47,7 +47,7 @@ func parseCheck(address string) (check, error) {
 		e := &exportedLatency{name: u.Fragment, client: probeClient()}
 		u.Scheme, u.Fragment = scheme, ""
 		e.url = u.String()
-		return check{every: costlyEvery, exported: e.read, lags: e.lags.Load}, nil
+		return check{every: costlyEvery, exported: e.read, lags: e.hides}, nil
 	case u.Scheme == "tcp" && u.Port() != "":
 		return check{every: probeEvery, timed: tcpCheck(u.Host, strings.TrimPrefix(u.Path, "/"))}, nil
 	case u.Scheme == "exec" && u.Host == "" && path.IsAbs(u.Path):
@@ -123,7 +123,17 @@ type exportedLatency struct {
 	url, name string
 	client    *http.Client
 	last      histogram
-	lags      atomic.Bool // It is a summary or a gauge, which may cover any span of time.
+	lags      atomic.Bool              // It is a summary or a gauge, which may cover any span of time.
+	within    atomic.Pointer[interval] // That of a histogram's last p99.
+}
+
+// interval is the range of a histogram's bucket, in seconds.
+type interval struct{ lower, upper float64 }
+
+// hides reports whether the reading could stay the same while batch takes the service over its target.
+func (e *exportedLatency) hides(target time.Duration) bool {
+	b, seconds := e.within.Load(), float64(target)/float64(time.Second) // Unlike Seconds, this rounds as a parsed bound does.
+	return e.lags.Load() || b != nil && b.lower < seconds && seconds < b.upper
 }
 
 // histogram holds the counts of all of a metric's series, by upper bound.
@@ -180,7 +190,10 @@ func (e *exportedLatency) latency(family *dto.MetricFamily) (seconds float64, fo
 		}
 	}
 	if len(h) > 0 {
-		take(p99Between(e.last, h))
+		p99, within := p99Between(e.last, h)
+		if take(p99); p99 > 0 {
+			e.within.Store(&within)
+		}
 	}
 	e.last = h
 	e.lags.Store(len(h) == 0)
@@ -189,21 +202,21 @@ func (e *exportedLatency) latency(family *dto.MetricFamily) (seconds float64, fo
 
 // p99Between interpolates within a bucket, as Prometheus does. It returns zero if nothing was counted, or the counts began again.
 // The histogram's sum is no guide: a few slow requests hardly move it, if they share their bucket with many fast ones.
-func p99Between(before, after histogram) float64 {
+func p99Between(before, after histogram) (float64, interval) {
 	upTo := func(bound float64) float64 { return float64(after[bound]) - float64(before[bound]) }
 	all := upTo(math.Inf(1))
 	if len(before) == 0 || all <= 0 {
-		return 0
+		return 0, interval{}
 	}
 	var lower, below float64
 	for _, upper := range slices.Sorted(maps.Keys(after)) {
 		count := upTo(upper)
 		if count >= 0.99*all && !math.IsInf(upper, 1) {
-			return lower + (upper-lower)*(0.99*all-below)/(count-below)
+			return lower + (upper-lower)*(0.99*all-below)/(count-below), interval{lower, upper}
 		} else if count >= 0.99*all {
 			break
 		}
 		lower, below = upper, count
 	}
-	return lower
+	return lower, interval{lower, math.Inf(1)}
 }

@@ -133,6 +133,29 @@ func TestAHistogramIsNeverReadUnderBothItsTrueAndItsInterpolatedP99(t *testing.T
 	}
 }
 
+// Such a bucket reads the same whether or not batch takes its slowest requests over the target, so no trial can excuse batch.
+func TestAHistogramExcusesNothingFromABucketThatHasTheTargetInside(t *testing.T) {
+	const ms = time.Millisecond
+	bounds := []float64{.1, .25, 1.14, math.Inf(1)}
+	for _, c := range []struct {
+		took   float64
+		target time.Duration
+		hides  bool
+	}{
+		{.105, 200 * ms, true}, {.105, 250 * ms, false}, {.105, 100 * ms, false}, {.05, 200 * ms, false},
+		{.3, 200 * ms, false}, {.3, 1140 * ms, false}, {2, 1140 * ms, false}, {2, 1200 * ms, true},
+	} {
+		var e exportedLatency
+		p := probe{inForce: c.target, check: check{lags: e.hides}}
+		for _, took := range [][]float64{nil, {c.took}, {c.took}} { // The last has counted nothing new.
+			e.latency(histogramOf(took, bounds))
+		}
+		if p.Lags() != c.hides {
+			t.Errorf("with requests of %v s and a target of %v: got %v", c.took, c.target, p.Lags())
+		}
+	}
+}
+
 // histogramOf counts sorted times.
 func histogramOf(took, bounds []float64) *dto.MetricFamily {
 	var sum float64

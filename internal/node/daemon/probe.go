@@ -41,7 +41,7 @@ type check struct {
 	// exported asks the service. It returns zero if the service has answered nothing since the last call.
 	exported func(context.Context) (time.Duration, error)
 	// lags is as in [linux.Lagger]. It is nil if the check never does.
-	lags func() bool
+	lags func(target time.Duration) bool
 }
 
 type reply struct {
@@ -107,7 +107,11 @@ func (p *probe) record(latency time.Duration) {
 func (p *probe) Latency(now mono.Time) (p99, target time.Duration) { return p.latencyAgainst(now, 0) }
 
 // Lags implements [linux.Lagger].
-func (p *probe) Lags() bool { return p.lags != nil && p.lags() }
+func (p *probe) Lags() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.lags != nil && p.lags(p.inForce)
+}
 
 // latencyAgainst is Latency for a target that outranks the probe's own, unless it is zero.
 func (p *probe) latencyAgainst(now mono.Time, stated time.Duration) (p99, target time.Duration) {

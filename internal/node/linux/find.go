@@ -94,7 +94,7 @@ type Probe interface {
 	Latency(now mono.Time) (p99, target time.Duration)
 }
 
-// Lagger is a Probe that may cover more than the last second.
+// Lagger is a Probe that may cover more than the last second, or may be too coarse to show what batch does.
 type Lagger interface {
 	// Lags is [host.Service.P99Lags]. It must not wait.
 	Lags() bool

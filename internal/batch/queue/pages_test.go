@@ -227,3 +227,28 @@ func (w *world) lendRoom(node string, counter uint64, target grant.Resources, ro
 		Outlook: grant.Outlook{SmallPages: room.Small, SweptPages: room.Swept, HugePages: room.Huge, Room: room},
 	}}})
 }
+
+func TestAJobIsTriedIfItsSelectorRulesOutTheNodesThatCouldHoldItsPages(t *testing.T) {
+	w := newWorld(t, 0)
+	w.settle()
+	w.lendRoom("roomy", 1, queuetest.Cores(1), grant.PageRoom{Small: 2 * grant.GiB, Swept: 4 * grant.GiB, Huge: 8 * grant.GiB})
+	room := grant.PageRoom{Small: 640 * grant.MiB, Huge: 4 * grant.GiB}
+	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Total: w.total, Grants: []grant.Grant{{
+		Node: "packed", Version: grant.Version{Cluster: w.cluster, Epoch: 3, Counter: 1}, Target: queuetest.Cores(1), Amount: queuetest.Cores(1),
+		Level: grant.CurrentLevel, Labels: grant.LabelsOf(ssd), Outlook: grant.Outlook{SmallPages: room.Small, HugePages: room.Huge, Room: room},
+	}}})
+	w.selectSSD(w.submitJob(&pb.Job{Tasks: 8}), 8)
+	w.settleFor(time.Second)
+	w.killForPages(container.CauseStaysSmall, 900*grant.MiB)
+	if w.settleFor(5 * time.Second); len(w.running()) != 0 {
+		t.Fatal("one went at once where its pages were known not to fit")
+	}
+	finished := 0
+	for w.settleFor(10 * time.Second); len(w.running()) > 0; w.settleFor(2 * time.Second) {
+		w.end(w.running()[0], container.Exited, 0)
+		finished++
+	}
+	if finished != 7 {
+		t.Errorf("%d of the 7 modest tasks finished", finished)
+	}
+}

@@ -86,7 +86,10 @@ Over 71 seeds of `large-nodes` the rule has 0.276 for 0.281, kills 32% for 33%, 
 In 300 surges from `sublet search --surges --ushers all --seed 97100000`, no promise broke either way, and the harvest was 0.382 for 0.383. That guard broke in 13 for 78, and `held_unearned_s` in **40 for 33**. The 13 were not traced.
 
 The guard asks for a half, but 0.55 was not enough. A node underrates batch's interference, so it sees fewer idle cores than there are.
-Never staying open would delete code, and costs no more here. It was not chosen because a kernel's batch fills most of the idle cores in a rush, so only that option would change what was measured there. None of the options was run on a kernel.
+Never staying open would delete code, and costs no more here. It was not chosen because a kernel's batch fills most of the idle cores in a rush, so only that option would change what was measured there.
+
+**The only check on a kernel was void.** It was `real-node` cut to one node of 3 cores, on a busy host, once each. That service misses its target for 2.5 s with no batch at all, as it takes its memory back, so every run broke `restore`.
+The two spells lasted 2.5 and 2.6 s before the rule, and 3.5 and 3.7 s with it and the node's other changes of that day. The harvests were 0.42 and 0.15 of the ceiling, from 9 and 16 starts. Those differences were not traced.
 
 **`held_unearned_s` was not mended.** The guess had been that the node withholds CPU. In the eleven cases that were read, the load was 89 to 93%, and most had one or two threads left, each with 0.16 to 0.27 of a core.
 At the same load seven containers got 0.86 core, where one got 0.16, so the threads are slow by themselves. The judge counts that as withheld, and gives such work no patience, while the node does.

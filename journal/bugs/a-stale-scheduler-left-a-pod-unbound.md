@@ -25,6 +25,9 @@ The same test then failed in one of two whole CI runs, and its log was lost. Wit
 **Cause.** An API server that has just started refuses everybody for some milliseconds. If that hits the adapter's renewal and its watch, the next renewal is 2 s away, and the watch lists the pods again before that.
 The old session saw the restored pod, lifted its gate, and only then read the Lease and resigned. Its successor saw no sign, and the scheduler never asked. Where the scheduler's watch was refused too, it listed again after about 44 s, and the test passed.
 
+**Repeated** on the real programs, with the trace, a proxy before the API server, and the scheduler paused across the restore. The sixth run failed with CI's words. With the fix, one of 13 runs met the same race: the session resigned at the list, and the test passed.
+The other twelve were ended a few seconds after the restore.
+
 The code shows something worse in that moment. A pod whose end a stored cursor covers is forgotten, so the old session could admit it again. It read the Lease only before the binding, which its successor would have made.
 
 | Option | Outcome |

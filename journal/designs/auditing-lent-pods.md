@@ -101,8 +101,8 @@ The node now [keeps the code](../bugs/the-runtime-loses-an-exit-code.md#keeping-
 | 7 | 4103 | Failed after 39 minutes and 19 faults: [two surges seven minutes apart closed the node](../bugs/two-surges-close-a-node-for-ten-minutes.md) for longer than the audit waits. The judge gave no verdict |
 | 8 | 4103 | Failed after 36 minutes, at the 18th fault, which is the power cut. The judge gave no verdict |
 
-In run 8 the guest booted and sent a census. A minute later its Node was not ready, no pod ran for the eight minutes that the audit waits, and at the end the guest's shell gave no output. Its console showed no panic.
-Twelve power cuts in a row under the audit's load, with no other fault, did not repeat it. So it is not known whether the emulator, the guest's kernel or Sublet was at fault.
+In run 8 the guest booted and sent a census. A minute later its Node was not ready, no new pod exited in the eight minutes that the audit waits, and at the end the guest's shell gave no output. Its console showed no panic.
+Eleven power cuts in a row under the audit's load, with no other fault, did not repeat it. A twelfth was stopped before its load was back. So it is not known whether the emulator, the guest's kernel or Sublet was at fault.
 
 An earlier start with 4103 never began, because two runs built Argo into one cache at once. A run can still fail `true-reasons`, if containerd is killed in the moment of a pod's exit.
 

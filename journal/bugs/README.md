@@ -22,6 +22,7 @@
 - [A clone took a live node's name](a-clone-took-a-live-name.md)
 - [A conflict crashed a later session](a-conflict-crashed-a-later-session.md)
 - [A pod ran twice when its start was tried again at a broker of another release](a-conflict-was-taken-for-a-refusal.md)
+- [A crash loop blocks a start](a-crash-loop-blocks-a-start.md)
 - [A cut-off broker lifted a team's quota](a-cut-off-broker-lifted-a-quota.md)
 - [A cut only delayed a test's appends](a-cut-only-delayed-a-tests-appends.md)
 - [A scheduler with a damaged log never started again](a-damaged-queue-log-was-not-copied.md)
@@ -106,6 +107,7 @@
 - [A new set of CPUs passed for a resize](a-new-cpuset-passed-for-a-resize.md)
 - [Adding a submitter to a team gave its older tasks a second copy of that team's quota](a-new-member-doubled-a-quota.md)
 - [A new node killed containers that waited a second for room](a-new-node-killed-newcomers.md)
+- [A new service started behind the keeper's backlog](a-new-service-started-behind-the-keepers-backlog.md)
 - [A node with little free memory never got its reserve back](a-node-never-got-its-reserve-back.md)
 - [A node saved a secret's file in a checkpoint](a-node-saved-a-secrets-file.md)
 - [A node that only said hello was never lost](a-node-that-only-said-hello-was-never-lost.md)
@@ -354,6 +356,7 @@
 - [Lent pods were not held to the bound on dirty pages](lent-pods-dirty-pages.md)
 - [The disks that lent pods write to went unwatched](lent-pods-disks-went-unwatched.md)
 - [Lent pods used up the agent's threads, and a reclaim was late](lent-pods-used-up-the-agents-threads.md)
+- [Lent priority made the kernel refuse a move between cgroups](lent-priority-refused-a-move.md)
 - [Thirteen listed bugs had no test](listed-bugs-had-no-test.md)
 - [`sublet logs` failed inside a task](logs-failed-inside-a-task.md)
 - [One talkative task shut a node for good](long-log-shut-a-node.md)

@@ -231,3 +231,18 @@ func TestTheKillOfAFinishedPodSparesOnlyItsPlaceholders(t *testing.T) {
 		t.Errorf("the placeholder is waited for: %t, and ended by %v", i.populated(), placeholder.ProcessState)
 	}
 }
+
+// A keeper hears of the agent's kill a look later, and the agent may have removed the pod's folder by then.
+func TestTheKillOfAForgottenPodSparesItsPlaceholders(t *testing.T) {
+	i := withRuns(t, "a=once", "a:gone")
+	const seat = "a.scope/" + cgroup.Bystanders
+	for path, content := range map[string]string{"cgroup.kill": "", "cgroup.procs": "", "cgroup.events": "populated 1\n", seat + "/cgroup.events": "populated 1\n"} {
+		path = filepath.Join(i.Group.String(), path)
+		must(t, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o600))
+	}
+	kill(t, i.pod, drained)
+	must(t, os.RemoveAll(string(i.Folder)), i.killGroup())
+	if whole, _ := os.ReadFile(i.Group.String() + "/cgroup.kill"); len(whole) > 0 || i.populated() {
+		t.Errorf("the whole cgroup was killed (%q), or the placeholder is waited for", whole)
+	}
+}

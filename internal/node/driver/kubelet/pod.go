@@ -156,15 +156,20 @@ func (p *pod) Wait() {
 	}
 }
 
+// sparesPlaceholders is true of a forgotten pod too, since it may have finished. Its record goes first, and so is looked for last.
+func (p *pod) sparesPlaceholders() bool {
+	return p.Folder.Has(finishedFile) || !p.Folder.Has(recordFile)
+}
+
 func (p *pod) killGroup() error {
-	if p.Folder.Has(finishedFile) {
+	if p.sparesPlaceholders() {
 		return killAllButPlaceholders(p.Group)
 	}
 	return p.Group.Kill()
 }
 
 func (p *pod) populated() bool {
-	if p.Folder.Has(finishedFile) {
+	if p.sparesPlaceholders() {
 		return hasMoreThanPlaceholders(p.Group) || p.OwnDying.Populated()
 	}
 	return p.Group.Populated() || p.OwnDying.Populated()

@@ -111,7 +111,7 @@ func (d *Decoy) standUntilOutranked(wanted context.Context, dying cgroup.Group) 
 func (d *Decoy) stand(wanted context.Context, dying cgroup.Group, padding grant.Bytes) error {
 	runtime.LockOSThread() // A tracer is a thread.
 	defer runtime.UnlockOSThread()
-	cmd := exec.Command(proc.Shell, "-c", ":", Arg)
+	cmd := &exec.Cmd{Path: "/proc/self/exe", Args: []string{Arg, "-h"}} // The chart's image has no program but Sublet's.
 	if padding > 0 {
 		cmd = &exec.Cmd{Path: d.Launcher, Args: []string{"sublet-keeper", Arg, strconv.FormatInt(int64(padding), 10)}}
 	}

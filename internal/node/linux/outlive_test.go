@@ -55,6 +55,13 @@ func TestTheDecoyOutranksAServiceThatRaisesItsScoreAndCostsLittleMemory(t *testi
 	if looks := decoy("VmRSS"); looks > grant.MiB {
 		t.Errorf("with no need, it looks like %v, and would be killed before batch", looks)
 	}
+	shell, _ := filepath.EvalSymlinks("/bin/sh")
+	pids, _ := dying.Processes()
+	for _, pid := range pids {
+		if program, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid)); err == nil && program == shell {
+			t.Errorf("it is made from %s, which the chart's image lacks", program)
+		}
+	}
 	setScore(t, web.Group, "950")
 	need := min(size, r.read().Capacity.Memory) * 95 / 100
 	linuxtest.Eventually(t, "it looks larger than the service can", func() bool { return decoy("VmRSS") > need })

@@ -242,7 +242,25 @@ Hollow nodes, with three or four runs side by side on that machine. Ten thousand
 | The same on 0.3, twice | **40,000 and 58,000 of about 150,000 killed; back in 39 and 43 s; 1 and 2 `lost`** | None; 15 s |
 
 The two `lost` that were traced had started just before the restart, which cut off their answers. The scheduler asked again every 5 s, and was told "unavailable" each time until the run ended 70 s later.
-So a broker shed a retry as it did a new start, although the container ran already. It now never sheds a request for a container that its node has. These runs were not repeated for that.
+So a broker shed a retry as it did a new start, although the container ran already. It now never sheds a request for a container that its node has. [Three later runs](control-plane-of-0.6.0.md#overload) lost none.
+
+### The restart on a small broker
+
+At 0063e3cd, 10,000 nodes took 21 to 23 s to come back to three brokers of 0.3 core, and 5 to 7% of batch was killed. The first 5 s had no links, and then about 570 came each second.
+The brokers' profiles of the 30 s after one restart have 25.5 core-seconds, of the 27 that the quota allowed.
+
+| | Core-seconds |
+| --- | --- |
+| TLS handshakes, which is 0.9 ms for each node | 9.0 |
+| Of that: the key exchange, which a resumed session needs too | 1.8 |
+| Of that: certificates and signatures, which it does not need | 2.3 |
+| Applying the log | 3.4 |
+| Receiving and answering reports | 3.5 |
+| The scheduler's calls | 1.4 |
+| Collecting garbage | 1.4 |
+
+Being back in 15 s leaves 10 s after the election, or 9 core-seconds, and the handshakes alone take those. If every session resumed, that would save about 2 s of the 7 that are lacking.
+An agent also dials another broker first on purpose, since its last may be frozen. So no small change reaches the goal, and none was tried. It needs a cheaper way back than a handshake, or 0.5 core, which killed nothing.
 
 ## The real node, with one rule of admission and the tighter breaker
 

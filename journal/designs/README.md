@@ -34,6 +34,8 @@
 - [Clones, rollbacks, pools and closures](clones-and-rollbacks.md)
 - [The wait after a cold start, and the longest lease](cold-starts.md)
 - [The console: rendered by brokers, and read-only](console.md)
+- [The control plane's figures before 0.6.0](control-plane-figures-before-0.6.0.md)
+- [The control plane of 0.6.0, at full size](control-plane-of-0.6.0.md)
 - [Towards 75,000 starts a second](control-plane-speed.md)
 - [What the fixes of 0.3.0 cost](cost-of-0.3.0.md)
 - [What the control plane costs](cost.md)

@@ -274,3 +274,28 @@ Its host took 0.2 core, and the plain cgroup kept only 885.
 
 The job still takes 1.19 times the limit. The worst p99 over that alone was 1.03, and 0.88 in the rush, against 0.96 and 1.04. In the void runs the new and the old build kept 846 and 837, 65 and 84, 225 and 340, and 866 and 818.
 In the worst of those the new one killed 8 containers needlessly, and the old one 1. [The ushers' calls](ushers.md#attempts-to-make-them-cheaper) still stand in the way.
+
+## The real node of 0.6.0
+
+Each row is one run of the headline, in thousandths of the idle CPU. Seed 81 ran at 0063e3cd, and the others at b810a025, whose node also closes while its slow containers get little of what is idle. The host took at most 0.08 core.
+Three machines were turned down before any run, since their hosts took 0.7 to 1.1 cores under a full load.
+
+| Seed | Kept | Ushers | Other time outside any cgroup | Agent and keeper | Sweeps | Offer | Quota | Queued | Killed | 0.5.0 kept | Plain kept |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 81 | 796 | 57 | 25 | 15 | 13 | 33 | 30 | 14 | 0 | 747 | 933 |
+| 82 | 794 | 53 | 17 | 14 | 16 | 20 | 7 | 7 | 65 | 751 | 928 |
+| 83 | 858 | 55 | 18 | 16 | 18 | 17 | 8 | 7 | 0 | 740 | 941 |
+| 83, with ushers that move only batch | 824 | 16 | 19 | 14 | 16 | 10 | 72 | 20 | 0 | | |
+| 87, with a rush to 90%, at b810a025 | 820 | 51 | 20 | 15 | 16 | 6 | 44 | 14 | 0 | | |
+
+**The median fell from 0.86 to 0.80, and the two low runs have different causes.** Seed 83 is like the earlier runs.
+
+- On seed 81 the services' requests became dearer beside every contender, and took 90% of the node in Sublet's rush. The quota and the offer held batch back. One start ended as `node_fault`, and its detail was not kept. That was before [a refused move](../bugs/lent-priority-refused-a-move.md) was tried again, which may be its cause.
+- On seed 82, 20 containers were killed for memory, 18 of them needlessly, and a service waited 0.35 s for memory. 0.5.0 killed 2 in the same run. The kills' times and details were not kept, and the run was not repeated. **This is open.**
+
+The runs with `--arrivals 0.7` were at 0063e3cd (seed 84) and 916b0471 (85 and 86), so they are older than that change of admission. They kept 0.82, 0.84 and 0.78 with no kill, and 0.5.0 kept 0.75, 0.70 and 0.72. By chance, 0.84, 0.78 and 0.68 of the ordinary idle CPU arrived.
+The TCP figures are from 0063e3cd, the large heaps from 916b0471, and all the rest from the code of b810a025.
+
+The baseline, d51c99a, could not take part: the benchmark's client refuses a scheduler of 0.3.0 or earlier.
+A first run of all twelve cases of `BenchmarkSurge` with ushers lost the figures of seven, since only the end of its output was kept. The four of those with a surge of memory ran again.
+Four earlier runs of `tools/time-task` had no 0.5.0 beside them. Two were like those in the manual, or a little better. In the other two the host took 0.4 to 0.5 core, and the node ran 115 and 81 short tasks a second.

@@ -483,6 +483,7 @@
 - [The gateway lost acknowledged bytes around a reset](the-gateway-lost-bytes-around-a-reset.md)
 - [The idle scheduling policy changed a program's output](the-idle-policy-changed-monos-output.md)
 - [The audit's judge and the checker were too kind](the-judges-were-too-kind.md)
+- [The kernel rounded a service's waits for its disk away](the-kernel-rounded-a-services-waits-away.md)
 - [Copying a job's output sent the queue's lead round](the-lead-went-round.md)
 - [The manual contradicted itself in 21 places](the-manual-contradicted-itself.md)
 - [The manual's test no longer knew the notice of a wait](the-manuals-test-missed-a-longer-notice.md)

@@ -24,6 +24,7 @@ func TestBatchsIOIsLimitedWhileAServiceUsesADiskAndNoVictimIsHurried(t *testing.
 		t.Skip("the kernel does not track pressure")
 	}
 	r := open(t, n, linux.Rule{Cgroup: "db"})
+	r.realPace.Store(true) // The kernel drops the waits of a group that was active for under a tick since its pressure was last read.
 	limited := func() bool {
 		dir := n.Batch().Dirs[cgroup.IO]
 		return strings.Contains(readFile(filepath.Join(dir, "io.max"))+readFile(filepath.Join(dir, "blkio.throttle.write_bps_device")), "4194304")

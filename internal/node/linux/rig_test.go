@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +32,7 @@ type rig struct {
 	leave func() // Closes the Host, as an agent that exits does.
 
 	onStepper chan func() // Calls to make on the goroutine that steps.
+	realPace  atomic.Bool // It steps only as often as an agent does.
 
 	mu     sync.Mutex
 	h      *linux.Host
@@ -73,7 +75,7 @@ func openWith(t testing.TB, n *linuxtest.Node, source linux.Source) *rig {
 				return
 			case f := <-r.onStepper:
 				f()
-			case <-time.After(host.Step / 4):
+			case <-time.After(r.pause()):
 				r.step()
 			}
 		}
@@ -105,6 +107,13 @@ func openWith(t testing.TB, n *linuxtest.Node, source linux.Source) *rig {
 		r.stop()
 	})
 	return r
+}
+
+func (r *rig) pause() time.Duration {
+	if r.realPace.Load() {
+		return host.Step
+	}
+	return host.Step / 4
 }
 
 // describe logs the state that a test failed in.

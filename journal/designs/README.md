@@ -51,6 +51,7 @@
 - [The faults of 842e5b7, and the test for each](faults-of-842e5b7.md)
 - [Fewer needless kills](fewer-needless-kills.md)
 - [Figures of 0.2.0 and 0.3.0](figures-before-0.4.0.md)
+- [Figures on a real kernel before 0.6.0](figures-before-0.6.0.md)
 - [The figures of 842e5b7](figures-of-842e5b7.md)
 - [Filling the idle cores on a kernel](filling-the-idle-cores.md)
 - [The restart rule for five members](five-members.md)

@@ -60,6 +60,6 @@ A default Job counts any pod that is being deleted as failed, so there a success
 ## The keeper took the placeholders
 
 `TestSmall` later failed in one run of four, with a success shown as `Failed 255 NodeFault`. A loop of only that drain failed in 3 of about 20 turns. The kernel's tracepoint `signal_generate` showed who sent the placeholders their SIGKILL: the keeper, through `cgroup.kill`.
-It hears of the agent's kill a look later. By then the agent may have forgotten the pod and removed its folder, with the mark that it had finished. So a pod with no record now keeps its placeholders too, and the agent's sweep of strays removes them. After that, 90 drains of 90 passed, in four emulated guests.
+It hears of the agent's kill a look later. By then the agent may have forgotten the pod and removed its folder, with the mark that it had finished. So a pod with no record now keeps its placeholders too, and the agent removes its cgroup once they have gone. After that, 90 drains of 90 passed, in four emulated guests.
 
 The same logs showed that the chart's agent had no decoy unless a service had a positive OOM score. An unpadded decoy was a shell, and the image has none. It is now made from the agent's own program, which it never runs.
